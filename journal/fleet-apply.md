@@ -68,3 +68,29 @@ With a stub for the nodes and the command, a rotation of 30,404 nodes takes 60,9
 A request waited for the running query once its snapshot was 8 s old, and the history queried Prometheus on the request's
 thread. Three viewers took all four threads. More threads would only move that limit. Now every query runs in the background, one of
 each kind at a time, and requests wait only during its first 1.5 s, however many they are.
+
+## Independent test
+
+10 to 13 real daemons (`run`), most changes with a killed first `apply`. No exit status was false, and no file was lost.
+
+| Case | Before | Cause and fix | After |
+|---|---|---|---|
+| A restart of both uplinks of a ring | 4 of 4 radios held over | Each peer counted as the other's alternate. An alternate now needs usable links up to a time source, without the disrupted nodes | 0 |
+| The same for relays with one uplink each | Found by reading | Only direct clients were checked. The check now continues below each client that has no other path | 0 |
+| Two serving relays that refuse the connection to their metrics | 4 of 4 held over | Both counted as stopped, and restarted together. Their clients' links now show that they serve | 0 |
+| A new `domain` | 2 of 6 radios stayed in holdover, and the run stopped | They restarted before either parent. The daemon now exports its domain, and a node waits for a parent | Ends in 16 s, with one restart of each radio |
+| A new port on the relays | A deadlock in one of two runs | Two radios each gave up the link that the other's parent needed. A link now keeps the port on which its parent listens | 0 lost locks |
+| A kill while 0.7.0 radios change `short_exchange` | 1 lost lock in three changes | The record was outdated, so the "retained" link changed too. The changing link is now stored as unknown before the command | 0 |
+| A stopped 0.7.0 radio and another COMMAND | It never started | The records of the command also held its release. That is now kept, and recorded at the first read | It starts |
+| A second run after "a node has lost its lock" | "0 pending", with two relays in holdover | True by the digests. The summary now names the unlocked nodes | |
+
+Open: [a withdrawn limit in a ring](bugs/fleet-ring-withdrawal-holds-over.md). A harmful reload, such as a budget that no relay
+can meet, reaches both parents in one batch. So does a COMMAND that restarts when it is told to reload.
+
+These held: a replaced relay on commissioned links with a round trip of 10 ms (the radios kept the old one for the 32 s of the survey),
+new addresses for every server, a reversed ring, a hung relay and a dead one during a rotation, edits by hand,
+two runs at once, and commands that omit the key, fail after installing, or install 13 s late.
+
+One live reproducer often timed out while it waited for two usable parents after a shorter route. That is its setup: behind a userspace forwarder,
+a survey lies 0.8 to 1.3 ms below the lowest round trip, so the bounds are 0.8 to 1.3 ms against a budget of 1 ms. Release 0.7.0 gives 0.95 to 1.2 ms.
+With a budget of 1.7 ms it passed, in one run.

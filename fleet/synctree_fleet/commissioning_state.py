@@ -51,8 +51,9 @@ class CommissioningState:
     install_times_s: dict[str, float] = field(default_factory=dict)
     # The `ConfigDigest` that `apply` installed on a daemon of 0.7.0, which exports none.
     installed_digests: dict[str, list[Any]] = field(default_factory=dict)
-    # The keys of its links that it does not export either, by the parent's address.
-    installed_link_options: dict[str, dict[str, Table]] = field(default_factory=dict)
+    # The keys of its links that it does not export either, by the parent's address; None during a
+    # change. Each daemon of 0.7.0 that `apply` has read has an entry.
+    installed_link_options: dict[str, dict[str, Table | None]] = field(default_factory=dict)
     # The checksum of the command that installed the digests, which only its exit status confirms.
     installing_command: str = ""
 

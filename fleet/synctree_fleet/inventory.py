@@ -294,7 +294,7 @@ def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) ->
             raise ValueError(f"parents names a node twice: {name!r}")
         elif (":" in parent.address) != (":" in node.address):
             raise ValueError(f"address {node.address} has another IP version than parent {name!r}")
-        elif node.settings.table.get("domain", 44) != parent.settings.table.get("domain", 44):
+        elif node.settings.domain != parent.settings.domain:
             raise ValueError(f"the settings give parent {name!r} another domain than this node")
 
 

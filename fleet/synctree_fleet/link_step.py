@@ -5,7 +5,7 @@ link cannot confirm.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from .classes import Table
 from .commissioning_state import make_link_key
@@ -40,7 +40,8 @@ def restarts_link(link: RunningLink, table: Table) -> bool:
         key = "max_round_trip_change_ns"
         if new.get(key, math.inf) <= old.get(key, math.inf):
             changed_keys.discard(key)
-    return bool(changed_keys) or link.options != extract_link_options(table)
+    changes_options = link.has_unknown_options or link.options != extract_link_options(table)
+    return bool(changed_keys) or changes_options
 
 
 def build_running_table(address: str, link: RunningLink, planned_table: Table) -> Table:
@@ -101,11 +102,19 @@ class LinkStep:
                 return surveyed_limits
         return planned
 
+    def keep_running_port(self, parent: Node) -> None:
+        table, running = self.tables[parent.address], self.view.nodes.get(parent.name)
+        if running and running.port not in (None, table.get("port", LINK_OPTION_DEFAULTS["port"])):
+            table.pop("port", None)
+            table |= extract_link_options({"port": running.port})
+            self.add_deferral(f"{parent.name} does not listen on its planned port yet")
+
     def add_planned_links(self, is_admitted: Callable[[Node], bool]) -> None:
         for address, parent in self.parents.items():
             if address in self.links or is_admitted(parent):
                 limits = self.select_verified_limits(parent)
                 self.tables[address] = self.builder.build_parent_table(self.node, parent, limits)
+                self.keep_running_port(parent)
             else:
                 self.add_deferral(f"{parent.name} does not admit it yet")
 
@@ -116,6 +125,9 @@ class LinkStep:
             for address, link in self.links.items()
             if address not in self.tables or restarts_link(link, self.tables[address])
         ]
+
+    def has_usable_path(self, addresses: Iterable[str]) -> bool:
+        return self.view.has_usable_path(self.node.name, addresses, self.node.name)
 
     def retain_link(self, address: str) -> None:
         link = self.links[address]
@@ -135,6 +147,8 @@ class LinkStep:
             for address in self.tables
         )
         missing_count = min(REDUNDANT_PARENT_COUNT, len(self.parents)) - usable_count
+        if missing_count <= 0 and restarts:
+            missing_count = int(not self.has_usable_path(self.tables.keys() - restarts))
         for address, link in self.links.items():
             has_room = len(self.tables) < MAX_PARENT_COUNT - bool(self.node.gnss_error_ns)
             if address not in self.parents and missing_count > 0 and has_room:
@@ -151,20 +165,21 @@ class LinkStep:
             for address in restarts
             if address in self.tables
             and self.links[address].condition in MEASURING_CONDITIONS
+            and not self.links[address].has_unknown_options
             and not self.declarations.has_changed_interface(self.node, self.parents[address])
         ]
-        if not candidates or self.follows_reference or len(self.tables) < 2:
+        if not candidates or self.follows_reference or self.has_usable_path(others):
             return
-        if not any(self.view.has_lock_from(self.node.name, address) for address in others):
-            self.retain_link(
-                min(
-                    candidates,
-                    key=lambda address: (
-                        not self.view.has_lock_from(self.node.name, address),
-                        self.links[address].measurement.get("bound_ns", math.inf),
-                    ),
-                )
-            )
+        best_address = min(
+            candidates,
+            key=lambda address: (
+                not self.has_usable_path([address]),
+                self.links[address].measurement.get("bound_ns", math.inf),
+            ),
+        )
+        other_names = map(self.view.server_names.get, self.tables.keys() - {best_address})
+        if self.view.has_configured_path(other_names, self.node.name):
+            self.retain_link(best_address)
 
     def corrects_limit(self, address: str) -> bool:
         """Returns whether the link's bound can be false until it has its planned limits."""

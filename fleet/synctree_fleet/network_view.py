@@ -1,7 +1,7 @@
 """The latest known state of every node, with the relations between running nodes."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from .inventory import Node, index_clients
 from .plan import Plan
@@ -53,17 +53,73 @@ class NetworkView:
             name in self.nodes and self.nodes[name].is_locked and name not in self.disrupted_names
         )
 
-    def has_lock_from(self, name: str, parent_address: str) -> bool:
-        """Returns whether the link of the running node `name` can keep that node locked."""
+    def has_usable_link(self, name: str, parent_address: str) -> bool:
+        """Ignores the parent's own state."""
         link = self.nodes[name].links.get(parent_address)
         budget_ns = self.plan.classes.get_phase_budget_ns(self.inventory[name])
-        if not link or not link.can_give_lock(budget_ns):
+        return bool(link and link.can_give_lock(budget_ns))
+
+    def has_lock_from(self, name: str, parent_address: str) -> bool:
+        """Returns whether the link of the running node `name` can keep that node locked."""
+        if not self.has_usable_link(name, parent_address):
             return False
         # A parent's own state can be newer than its client's.
         parent_name = self.server_names.get(parent_address)
         return not parent_name or (
             self.is_serving(parent_name) and self.get_address(parent_name) == parent_address
         )
+
+    def is_time_source(self, name: str | None) -> bool:
+        """A server outside the plan, which has no `name`, counts as one."""
+        if not name or not self.inventory[name].parents:
+            return True
+        return name in self.nodes and self.nodes[name].follows_reference
+
+    def has_usable_path(self, name: str, addresses: Iterable[str], excluded_name: str) -> bool:
+        """Returns whether a link to one of `addresses` keeps `name` locked without `excluded_name`.
+
+        A usable link is not enough: a ring peer can take its own time through the excluded node.
+        """
+        stack, visited_names = [(name, address) for address in addresses], {name, excluded_name}
+        while stack:
+            client, address = stack.pop()
+            if (parent := self.server_names.get(address)) in visited_names:
+                continue
+            if self.has_lock_from(client, address):
+                if not parent or self.is_time_source(parent):
+                    return True
+                visited_names.add(parent)
+                stack += [(parent, item) for item in self.nodes[parent].links]
+            elif parent not in self.nodes and parent not in self.disrupted_names:
+                # Only its clients show that a server without metrics works. That suffices above a
+                # locked parent, and among servers that can only get their metrics by a restart.
+                is_trusted = client != name or {parent, excluded_name} <= self.stopped_names
+                if is_trusted and self.has_usable_link(client, address):
+                    return True
+        return False
+
+    def has_configured_path(self, parent_names: Iterable[str | None], *excluded_names: str) -> bool:
+        """Returns whether planned or running links, in any state, lead to a time source."""
+        stack, visited_names = list(parent_names), set(excluded_names)
+        while stack:
+            if (name := stack.pop()) not in visited_names:
+                if not name or self.is_time_source(name):
+                    return True
+                visited_names.add(name)
+                stack += self.list_link_names(name)
+        return False
+
+    def iterate_affected_links(self, server_name: str) -> Iterator[tuple[str, str]]:
+        """Yields the client and parent of each link that needs the server to give a lock."""
+        stack, visited_names = [server_name], {server_name}
+        while stack:
+            for name in self.list_client_names(parent := stack.pop()):
+                if name != server_name:
+                    yield name, parent
+                if name in self.planned_clients and name not in visited_names:
+                    visited_names.add(name)
+                    if not self.has_configured_path([name], server_name):
+                        stack.append(name)
 
     def may_use_former_link(self, address: str, name: str) -> bool:
         """Returns whether a node whose state is unknown may still need a link of an earlier plan.
@@ -106,17 +162,27 @@ class NetworkView:
         names += self.find_unplanned_clients(self.inventory[name]).values()
         return [item for item in dict.fromkeys(names) if item in self.inventory]
 
-    def list_parent_names(self, name: str) -> list[str]:
-        """Returns the planned parents, and the other planned nodes that the node lists."""
+    def list_link_names(self, name: str) -> list[str | None]:
+        """Returns the planned and running parents, with None for those outside the plan."""
         addresses = self.nodes[name].links if name in self.nodes else ()
         names = [*self.inventory[name].parents, *map(self.server_names.get, addresses)]
-        return [item for item in dict.fromkeys(names) if item]
+        return list(dict.fromkeys(names))
+
+    def list_parent_names(self, name: str) -> list[str]:
+        """Returns the planned parents, and the other planned nodes that the node lists."""
+        return list(filter(None, self.list_link_names(name)))
 
     def collect_neighbors(self, names: Iterable[str]) -> set[str]:
-        """Returns `names`, their parents, their clients and the clients' other parents."""
+        """Returns `names`, the clients that they affect, and every ancestor of both."""
         neighbors = set(names)
-        neighbors.update(*map(self.list_client_names, tuple(neighbors)))
-        return neighbors.union(*map(self.list_parent_names, neighbors))
+        neighbors |= {
+            client for name in neighbors for client, _ in self.iterate_affected_links(name)
+        }
+        added_names = neighbors
+        while added_names:
+            added_names = set().union(*map(self.list_parent_names, added_names)) - neighbors
+            neighbors |= added_names
+        return neighbors
 
     def prune_history(self) -> None:
         """Removes the former links that no node can still run with."""

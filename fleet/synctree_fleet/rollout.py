@@ -77,11 +77,24 @@ class Rollout:
 
     def restore_link_options(self, running: RunningNode) -> None:
         if not running.digest:
-            for address, options in self.state.installed_link_options.get(
-                running.address, {}
-            ).items():
-                if address in running.links:
-                    running.links[address].options = options
+            records = self.state.installed_link_options.setdefault(running.address, {})
+            for address in records.keys() & running.links.keys():
+                link, options = running.links[address], records[address]
+                link.options, link.has_unknown_options = options or {}, options is None
+
+    def invalidate_link_options(self, steps: dict[str, Step]) -> None:
+        """Stores the link options of 0.7.0 daemons that `steps` change as unknown."""
+        is_changed = False
+        for name, step in steps.items():
+            running = self.view.nodes.get(name)
+            if running and not running.digest and step.config:
+                for table in step.config.get("parent", ()):
+                    link = running.links.get(table["address"])
+                    if (link.options if link else {}) != extract_link_options(table):
+                        self.state.installed_link_options[running.address][table["address"]] = None
+                        is_changed = True
+        if is_changed:
+            self.save_state()
 
     def refresh_neighbors(self, names: Iterable[str]) -> None:
         oldest_s = max(self.change_time_s, time.time() - MAX_STATE_AGE_S)
@@ -206,6 +219,7 @@ class Rollout:
         if not (steps := self.select_steps(names)):
             return 0
         locked_names = set(filter(self.view.is_serving, steps))
+        self.invalidate_link_options(steps)
         executor = ThreadPoolExecutor(self.options.job_count)
         try:
             statuses = list(executor.map(self.run_command, steps, steps.values()))
@@ -280,7 +294,9 @@ class Rollout:
     def apply_plan(self) -> None:
         checksum = hashlib.sha256(self.options.command.encode(errors="surrogateescape")).hexdigest()
         if checksum != self.state.installing_command:
-            self.state.installed_digests, self.state.installed_link_options = {}, {}
+            self.state.installed_digests = {}
+            for records in self.state.installed_link_options.values():
+                records.clear()
             self.state.installing_command = checksum
         with self.installer:
             self.change_time_s = time.time()
@@ -327,6 +343,11 @@ class Rollout:
                 if step.deferrals and name not in self.failures
             ]
         )
+        nodes = self.view.nodes.items()
+        if names := [
+            name for name, node in nodes if not node.is_locked and name not in self.failures
+        ]:
+            lines.append(f"Not locked when last read: {format_names(sorted(names))}.")
         if names := self.list_unverified_names():
             lines.append(
                 f"Installed but not verified: {format_names(names)}. Release 0.7.0 exports no "

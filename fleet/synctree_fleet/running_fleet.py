@@ -57,6 +57,7 @@ class RunningLink:
     limits: Table = field(default_factory=dict)
     # `port`, `interface` and `short_exchange`, where they differ from LINK_OPTION_DEFAULTS.
     options: Table = field(default_factory=dict)
+    has_unknown_options: bool = False  # On a daemon of 0.7.0, after an interrupted change.
     measurement: Measurement = field(default_factory=dict)
 
     @property
@@ -101,7 +102,10 @@ class RunningNode:
     role: str | None = None
     authentication_mode: str = "off"
     limits: Table = field(default_factory=dict)
-    digest: ConfigDigest | None = None  # Release 0.7.0 exports none.
+    # Release 0.7.0 exports none of these three.
+    domain: int | None = None
+    port: int | None = None
+    digest: ConfigDigest | None = None
     measurement: Measurement = field(default_factory=dict)
     links: dict[str, RunningLink] = field(default_factory=dict)  # By the parent's address.
 
@@ -169,6 +173,8 @@ def add_node_sample(node: RunningNode, key: str, labels: Labels) -> None:
         # A node can keep its management address while it moves to another one for PTP.
         if labels.get("address", "::") not in ("::", "0.0.0.0"):
             node.address = labels["address"]
+        if "domain" in labels:
+            node.domain, node.port = int(labels["domain"]), int(labels["port"])
         node.limits = parse_numbers(labels, NUMERIC_NODE_LIMIT_KEYS)
         node.limits |= {name: labels.get(name, "") for name in ("timestamping", "interface")}
         node.limits["max_timestamp_error_ns"] = math.ceil(node.limits["max_timestamp_error_ns"])

@@ -9,6 +9,7 @@ from .files import InputError
 Table = dict[str, Any]
 
 ROLES = ("grandmaster", "relay", "radio")
+DEFAULT_DOMAIN = 44
 SCOPES = ("oscillator", "link", "node")
 # The keys that the plan derives, with the input that sets each.
 DERIVED_KEYS = {
@@ -119,6 +120,7 @@ class NodeSettings:
     named_parent_tables: dict[str, Table] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
+        self.domain = self.table.get("domain", DEFAULT_DOMAIN)
         self.is_empty = not any(
             [self.table, *self.parent_tables.values(), self.named_parent_tables]
         )

@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from .classes import Table
@@ -115,7 +116,7 @@ class StepSelector:
         """Returns whether the node runs 0.7.0, or did when it stopped."""
         if running := self.view.nodes.get(name):
             return not running.digest
-        return self.view.inventory[name].address in self.state.installed_digests
+        return self.view.inventory[name].address in self.state.installed_link_options
 
     def finish_config(self, name: str, config: Table, edit_time_ms: int) -> Table:
         if not self.is_released_daemon(name):
@@ -232,30 +233,46 @@ class StepSelector:
         )
 
     def list_dependent_clients(self, server: Node) -> list[str]:
-        """Returns the clients that are to have another parent, but can use only this one."""
-        view, address, names = self.view, self.view.get_address(server.name), []
-        for name in view.list_client_names(server.name):
-            other_names = [item for item in view.inventory[name].parents if item != server.name]
+        """Returns the nodes that are to have another path, but can only lock through `server`."""
+        view, names = self.view, []
+        for name, parent in view.iterate_affected_links(server.name):
+            other_names = [item for item in view.inventory[name].parents if item != parent]
+            address = view.get_address(parent)
             if running := view.nodes.get(name):
                 others = running.links.keys() - {address}
+                # A daemon can serve time although its host refuses the connection to the metrics.
+                has_lock = view.has_lock_from(name, address) or (
+                    parent in view.stopped_names and view.has_usable_link(name, address)
+                )
                 is_dependent = (
-                    view.has_lock_from(name, address)
+                    has_lock
                     and not running.follows_reference
                     and bool(others or any(map(view.is_serving, other_names)))
                     and (
                         name in view.disrupted_names
-                        or not any(view.has_lock_from(name, other) for other in others)
+                        or not view.has_usable_path(name, others, server.name)
                     )
                 )
             else:
                 is_dependent = (
-                    view.is_serving(server.name)
+                    view.is_serving(parent)
                     and name not in view.stopped_names
-                    and bool(other_names)
                     and not any(map(view.is_serving, other_names))
                 )
-            if is_dependent:
+            if is_dependent and view.has_configured_path([name], server.name):
                 names.append(name)
+        return list(dict.fromkeys(names))
+
+    def list_parents_in_other_domain(self, node: Node, addresses: Iterable[str]) -> list[str]:
+        """Returns none if `node` has no lock to lose, or could lock in its planned domain."""
+        view, names = self.view, []
+        if not view.is_serving(node.name) or view.is_time_source(node.name):
+            return []
+        for name in filter(None, map(view.server_names.get, addresses)):
+            if name in view.nodes and view.nodes[name].domain not in (None, node.settings.domain):
+                names.append(name)
+            elif view.is_serving(name):
+                return []
         return names
 
     def select_edit_time_ms(self, name: str, is_withdrawal: bool) -> int:
@@ -317,6 +334,9 @@ class StepSelector:
             if not links.tables:
                 return step
             config["parent"] = list(links.tables.values())
+            if names := self.list_parents_in_other_domain(node, links.tables):
+                deferral = f"it waits for the planned domain on {format_names(names)}"
+                return Step([deferral], awaits_link=True)
         if node.role != "radio":
             self.get_admitting_digests(node).add(compute_clients_digest(config))
 

@@ -79,12 +79,14 @@ class RecordedFleet:
 
     def iterate_source_series(self, name, parent):
         link, label = (name, parent["name"]), f',name="{parent["name"]}"'
-        labels = f'{label},address="{parent["address"]}:319"'
+        labels = f'{label},address="{parent["address"]}:{parent.get("port", 319)}"'
         labels += f',condition="{self.conditions.get(link, "usable")}"'
         yield "synctree_source_info", labels, 1
         values = self.sources.get(link, SURVEYED_SOURCE).copy()
-        defaults = {"delay_asymmetry_ns": 0, "max_correction_error_ppm": 200}
-        yield "synctree_source_limits_info", format_labels(defaults | parent), 1
+        limits = {"delay_asymmetry_ns": 0, "max_correction_error_ppm": 200} | parent
+        if name in self.released_nodes:
+            limits.pop("short_exchange", None)
+        yield "synctree_source_limits_info", format_labels(limits), 1
         if "floor_window_s" not in parent:
             values.pop("floor_window_seconds", None)
             values.pop("round_trip_to_declare_seconds", None)
@@ -112,6 +114,8 @@ class RecordedFleet:
         limits = config["network"] | config["oscillator"] | config.get("reference", {})
         if not parents:
             limits.setdefault("max_steering_ppb", 2000)
+        if name not in self.released_nodes:
+            limits = {"domain": config.get("domain", 44), "port": 319} | limits
         yield "synctree_limits_info", format_labels(limits), 1
         if name not in self.released_nodes:
             keys = self.keys.get(name, next(iter(self.keys.values())))

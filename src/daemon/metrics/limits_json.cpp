@@ -32,6 +32,8 @@ Json encode_limits(const DaemonConfig& config) {
   const bool is_software = config.runtime.timestamp_mode == TimestampMode::kSoftware;
   Json limits{{"timestamping", is_software ? "software" : "hardware"},
               {"address", format_address(config.runtime.bind_endpoint.address)},
+              {"port", config.runtime.bind_endpoint.event_port},
+              {"domain", node.port.domain},
               {"interface", config.runtime.interface_name},
               {"max_timestamp_error_ns", node.max_timestamp_error_ns},
               {"max_offset_ppb", node.oscillator.max_offset_ppb},
