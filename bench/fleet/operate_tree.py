@@ -91,8 +91,10 @@ class Tree:
         return (self.hosts / "commands.log").read_text().splitlines()
 
     def query_node(self, name: str, command: str) -> Any:
-        arguments = [str(SYNCTREECTL), f"--socket={self.hosts / name}/control", "--json", command]
-        return json.loads(subprocess.run(arguments, capture_output=True).stdout or "{}")
+        # The absolute path can exceed the 107 bytes of a socket address.
+        arguments = [str(SYNCTREECTL), "--socket=control", "--json", command]
+        result = subprocess.run(arguments, cwd=self.hosts / name, capture_output=True)
+        return json.loads(result.stdout or "{}")
 
     def is_redundant(self, name: str) -> bool:
         """Returns whether the node is locked, and can use exactly its planned parents."""
