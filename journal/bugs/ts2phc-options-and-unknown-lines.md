@@ -18,6 +18,7 @@
   Correcting the second on a radio: `nmea_delay` may rightly declare an RMC that is over 1 s late, and the log cannot tell.
   Refusing other servos everywhere: without `holdover_budget_ns`, the bound does not rest on the servo.
 - **Wrong guess.** The errors of a failed start were unknown lines at first, so a mistake in `ts2phc.conf` ruined a holdover.
-- **Found later.** A feeder that joined a running ts2phc had not seen its options, and accepted the wrong second of `ts2phc.nmea_delay`.
-  It now refuses every pulse of such a log. The packaged unit starts both together.
+- **Open.** A feeder that joins a running ts2phc has not seen its options, so without NTP it accepts the wrong second of `ts2phc.nmea_delay`.
+  The offsets now show it whether ts2phc steers. Refusing such a log, outright or unless NTP confirms it, was built and withdrawn: it ends the lock
+  of every installation that filters the log or restarts the feeder alone, which 0.7.0 allows. The packaged unit starts both together.
 - **Tests.** `tests/feeder/ts2phc_parser_test.cpp`.

@@ -43,11 +43,7 @@ std::string Ts2phcOptions::find_conflict() const {
         "the feeder does not support the ts2phc option {:?}; remove it from ts2phc.conf",
         unsupported_option);
   }
-  if (!has_clock) {
-    return "the log does not show the options of ts2phc; restart ts2phc with the feeder, run it "
-           "with -l 7, and pass every line on";
-  }
-  return has_nmea_source ? "" : "ts2phc must run with -s nmea";
+  return has_clock && !has_nmea_source ? "ts2phc must run with -s nmea" : "";
 }
 
 }  // namespace synctree

@@ -77,6 +77,7 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line, const HostClocks& 
   // phc2sys slews CLOCK_MONOTONIC by up to 10%.
   if (matches(kLogTime)) log_time_ = parse_time(match, 1ms) + clocks.raw - clocks.monotonic;
   if (try_store_context(line)) return {};
+  options_.is_steering |= !options_.has_clock && matches(kSteering);
   if (matches(kLoss)) return handle_loss(match.str());
   if (matches(kVersion3Offset)) return release_mislabelled_pulse(matches(kSteering));
   if (matches(kVersion3Pulse)) {

@@ -233,12 +233,11 @@ TEST_F(Ts2phcLog, UnknownOptionMustBeOff) {
   }
 }
 
-TEST_F(Ts2phcLog, LogWithoutOptionsGivesNoPulse) {
-  start_version_4_4(300ms);
+TEST_F(Ts2phcLog, LogWithoutOptionsShowsWhetherTs2phcSteers) {
   parser = {};
-  const FeederEvent event = send_pulses(1, 1);
-  EXPECT_EQ(get_offset(event), -1s);
-  EXPECT_THAT(event.loss_reason, HasSubstr("does not show the options"));
+  EXPECT_FALSE(send_pulses(1, 1).pulse.value().is_steered);
+  std::ignore = parse_message("/dev/ptp0 master offset 5 s2 freq +5");
+  EXPECT_TRUE(send_pulses(2, 2).pulse.value().is_steered);
 }
 
 TEST_F(Ts2phcLog, SourceMustBeNmea) {

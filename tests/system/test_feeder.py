@@ -665,6 +665,17 @@ def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
         assert "receives pulses" not in log
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a log may lack the options")
+@pytest.mark.usefixtures("feed_ts2phc_log")
+def test_feeder_that_joins_ts2phc_4_uses_no_unconfirmed_pulse(radio):
+    log_time_s = time.monotonic() - time.time() % 1
+    messages = [*make_version_4_log()[:-1], "/dev/ptp0 offset          7"]
+    text = "".join(f"ts2phc[{log_time_s:.3f}]: {message}\n" for message in messages)
+    log = radio.run_ctl("reference", "feed", "ts2phc", input=text, expected_status=1).stderr
+    if "receives pulses" in log:
+        pytest.fail("ts2phc.nmea_delay may have changed the second of this pulse")
+
+
 def test_feeder_counts_the_seconds_of_doubtful_pulses(feed_ts2phc_log):
     def list_outcomes(*pulses):
         """Each pulse is the apparent delay of RMC, its error in seconds and the servo state."""
