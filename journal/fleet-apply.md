@@ -91,6 +91,10 @@ These held: a replaced relay on commissioned links with a round trip of 10 ms (t
 new addresses for every server, a reversed ring, a hung relay and a dead one during a rotation, edits by hand,
 two runs at once, and commands that omit the key, fail after installing, or install 13 s late.
 
+After the fixes, `./run bench fleet operate` on 200 daemons and 4 cores had no lost lock and no false exit status in its 8 changes.
+Its test timed out once, because a control socket's path had 108 bytes; it now uses a relative path.
+`plan` accepted one `clock_identity` for a whole role, and now refuses it.
+
 One live reproducer often timed out while it waited for two usable parents after a shorter route. That is its setup: behind a userspace forwarder,
 a survey lies 0.8 to 1.3 ms below the lowest round trip, so the bounds are 0.8 to 1.3 ms against a budget of 1 ms. Release 0.7.0 gives 0.95 to 1.2 ms.
 With a budget of 1.7 ms it passed, in one run.

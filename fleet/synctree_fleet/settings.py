@@ -105,8 +105,8 @@ def check_settings(document: Table, source_name: object) -> None:
                     raise ValueError(
                         f"{location}.parent is not allowed; a grandmaster has no parents"
                     )
-                if scope != "node" and "parents" in table:
-                    raise ValueError(f"{location}.parents is only allowed in settings.node")
+                if scope != "node" and (keys := table.keys() & {"parents", "clock_identity"}):
+                    raise ValueError(f"{location}.{min(keys)} is only allowed in settings.node")
     except ValueError as error:
         raise InputError(f"{source_name}: {error}") from None
 

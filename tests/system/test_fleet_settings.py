@@ -96,6 +96,7 @@ def test_prediction_follows_the_link_class_of_each_parent_and_the_settings(tmp_p
         ("radio.server.worker_count = 2", 'is not allowed with role = "radio"'),
         ("grandmaster.parent.local_priority = 1", "a grandmaster has no parents"),
         ("radio.domain = 45", "another domain"),
+        ('radio.clock_identity = "0011223344556677"', "only allowed in settings.node"),
         ("radio.parent.max_asymmetry_ns = 1", "`declared` of the link class"),
         ('node.mixed.network.address = "192.0.2.9"', "the column address"),
         ("node.absent.rate_hz = 1", "no node 'absent'"),
