@@ -40,3 +40,19 @@ schedules of seed 66002, and in none of the 500 that I had swept first. In 0.7.0
 A healthy holdover now only continues the lock of its epoch (`ResetOfTheOscillatorEndsAHealthyHoldover`).
 
 A relay with a local reference has no healthy holdover yet. It would have to stay a root without pulses, and yield to a parent.
+
+## Independent test
+
+| Tried | Result |
+|---|---|
+| A pause of the grandmaster, of 60 or 150 ms, in a healthy holdover | **Broke.** The grandmaster and its relay left `locked` for 35 to 71 ms, and after the longer pause the radio too. The set has the steering rate until the pause's reports are read, and the test extrapolated that rate over a lease. It now extrapolates at the holdover rate |
+| Jumps, resets with a restart or a refused pulse, a refuted time, edits and reloads | Held |
+| 900 random schedules of those faults on `demo.toml`, `simulate` | No unsafe one. Two miss `relock`, under a declared error above the budget |
+| 0.7.0 relays and radios, its library, and ptp4l, live | As docs/gnss.md says |
+| A start below a relay that is 20 µs or 50 ms off, with and without a restart | As a first lock: a contradiction blocks it, and two later sources overturn it |
+| A start in holdover with `steer_phc` on igb, `run` | Held, with a worst error of 68 ns |
+
+The checker counted the loss of the reference at a reset of the PHC as a healthy holdover. It no longer does, if the daemon runs at the reset.
+It is still wider than the definition, because it derives the bound from the declared limits: it misses what pauses, restarts and
+widened limits add. `HealthyHoldoverKeepsTheTreeLockedUntilItsLimit` tests the published bound. The oracle takes `healthy_holdover_ns`
+itself as the grandmaster's error, so with a large value it can call an avoidable late lock unavoidable.

@@ -108,11 +108,12 @@ TimeState ReferenceFollower::decide_state(Instant now, const NodeConfig& config,
   if (last_healthy_time_) describe_time(now, config, state);
   if (state.condition != SourceCondition::kGrandmasterHoldover) return state;
   // A holdover only continues a lock: after a reset, the set is that of the oscillator before it.
-  // The limit must hold until the last lease ends.
+  // The limit must hold until the last lease ends. The steering rate in the set after a pause lasts
+  // only until its reports are read.
   state.status.has_healthy_holdover =
       has_locked && config.healthy_holdover_ns > 0 &&
-      state.status.served.time.extrapolate(now.oscillator + kLeaseDuration).get_radius_ns() <=
-          config.healthy_holdover_ns;
+      extrapolate_holdover(state.status.served.time, now.oscillator + kLeaseDuration, config)
+              .get_radius_ns() <= config.healthy_holdover_ns;
   if (state.status.has_healthy_holdover) {
     describe_health(now, state);
   } else {
@@ -216,9 +217,14 @@ TimeSet ReferenceFollower::cover_unread_reports(MonotonicTime now, const TimeSet
 }
 
 TimeSet ReferenceFollower::compute_holdover_time(Instant now, const NodeConfig& config) const {
-  const TimeSet set = compute_holdover_set(last_healthy_time_.value(), config.oscillator);
+  return extrapolate_holdover(last_healthy_time_.value(), now.oscillator, config);
+}
+
+TimeSet ReferenceFollower::extrapolate_holdover(const TimeSet& start, OscillatorTime time,
+                                                const NodeConfig& config) const {
+  const TimeSet set = compute_holdover_set(start, config.oscillator);
   return widen_set(set, 0, set.get_rate_ppb() + compute_rate_limits_ppb(servo_error_ppb_))
-      .extrapolate(now.oscillator);
+      .extrapolate(time);
 }
 
 // If the pulse is right, the error is its offset. If not, steering adds that offset to the error.

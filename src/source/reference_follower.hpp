@@ -65,6 +65,8 @@ class ReferenceFollower {
                                                                 const NodeConfig& config,
                                                                 MonotonicTime tick_time) const;
   [[nodiscard]] TimeSet compute_holdover_time(Instant now, const NodeConfig& config) const;
+  [[nodiscard]] TimeSet extrapolate_holdover(const TimeSet& start, OscillatorTime time,
+                                             const NodeConfig& config) const;
   /// Widens `set` by the steering of a pause, until the reports of that pause have been read.
   [[nodiscard]] TimeSet cover_unread_reports(MonotonicTime now, const TimeSet& set,
                                              const NodeConfig& config) const;

@@ -111,6 +111,21 @@ TEST_F(GnssOutageTest, HealthyHoldoverKeepsTheTreeLockedUntilItsLimit) {
   EXPECT_FALSE(radio.read_page().has_healthy_holdover);
 }
 
+TEST_F(GnssOutageTest, ShortPauseKeepsAHealthyHoldover) {
+  for (const Duration pause_duration : {60ms, 150ms}) {
+    Host& grandmaster = add_grandmaster(1000);
+    const Host& relay = network.add_host(Role::kRelay, {grandmaster.index});
+    network.run_for(20s);
+    grandmaster.has_reference = false;
+    network.run_for(5s);
+    std::unique_ptr<Node> node = std::move(grandmaster.node);
+    network.run_for(pause_duration);
+    grandmaster.node = std::move(node);
+    const auto is_unlocked = [&] { return !grandmaster.is_locked() || !relay.is_locked(); };
+    EXPECT_FALSE(network.run_until(is_unlocked, 3s)) << pause_duration.count();
+  }
+}
+
 TEST_F(GnssOutageTest, GrandmasterOnItsReferenceWinsOverAHealthyHoldover) {
   Host& preferred = add_grandmaster(4000);
   const Host& alternate = add_grandmaster(4000);
