@@ -26,7 +26,7 @@ The segment is the writer's existing private copy, so the daemon does no more wo
 | The writer dies | Its successor retires the mirror. If that cannot reach it, as after a rollback to 0.7.0, the mirror expires 250 ms after its last record |
 | The file is damaged, deleted or replaced | The writer changes the key in its next record, so readers of the old file return to it, and get its error |
 | The identifier names another segment, or a local user's forgery | The segment's creator must own the file, and its newest record must have the random key |
-| A second daemon starts on a copy of the file | It retires a mirror only if that mirror's creator has exited |
+| A second daemon starts on a copy of the file | It retires a mirror only if that mirror's creator has exited, and otherwise waits 265 ms for it to expire |
 | The host has 4,096 segments | Only `synctreed` asks for one, not the lab's hosts of many radios. Without one, readers use the file |
 
 The key is in each record, and not in the header: 0.7.0 writes zeros there, so a rollback leaves no stale key.
@@ -49,3 +49,16 @@ validation and the arithmetic of time, bound and leap second, which the next ord
 
 - I took the copy of the 208-byte record for that cost. A path on which the compiler copies only the used fields gave 3.15 to 3.29.
 - By analysis, one coarse read would do if its value were cached for each tick. But a fork into another time namespace within that tick would go unnoticed.
+
+## Independent test
+
+A C loop read through 60 restarts in each of four cases: kills, rollbacks to 0.7.0, damaged files and a steered mock PHC. Of 680 million
+reads, none went back or had a false bound, and no segment was left. The unit's system call filter allows the calls, and it has no `PrivateIPC`.
+
+| Found | Fix |
+|---|---|
+| A killed writer seems to run while it is a zombie, or if it was in another PID namespace. Readers then kept its mirror beside the successor's records | The successor waits for that mirror to expire |
+| A user namespace shows all unmapped users as 65534, so the creator's check accepted any of them | Such a reader uses the file |
+| A reader attached a reused identifier before it checked size and creator. Under `mlockall` that faults in the whole segment | It checks before and after |
+
+The segment has mode 0644, like the file, but no directory protects it. It holds the time and the node's identities.

@@ -1,7 +1,11 @@
+#include <sys/shm.h>
+#include <unistd.h>
+
 #include <set>
 #include <span>
 #include <thread>
 
+#include "clock/page/mirror_mapping.hpp"
 #include "clock/page/page_reader.hpp"
 #include "tests/reader/page_fixture.hpp"
 
@@ -24,6 +28,16 @@ TEST_F(PageRestoration, AdjustmentLogKeepsItsAddressAndContentsThroughATruncatio
     ASSERT_TRUE(page);
     EXPECT_EQ(page->adjustments.get_newest_segment().raw_start, OscillatorTime{5s});
   }
+}
+
+TEST_F(PageRestoration, AnotherSegmentWithTheIdentifierOfTheMirrorIsNotAttached) {
+  const int segment_id = shmget(IPC_PRIVATE, 2 * sizeof(ClockPage), 0600);
+  ASSERT_GE(segment_id, 0);
+  EXPECT_EQ(attach_mirror(std::uint64_t{1} << 32U | segment_id, geteuid(), SHM_RDONLY), nullptr);
+  shmid_ds status{};
+  EXPECT_EQ(shmctl(segment_id, IPC_STAT, &status), 0);
+  EXPECT_EQ(status.shm_atime, 0);
+  shmctl(segment_id, IPC_RMID, nullptr);
 }
 
 TEST_F(PageRestoration, PageWithADamagedForecastIsReplacedInTheNextEpoch) {

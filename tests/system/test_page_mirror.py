@@ -107,3 +107,22 @@ def test_reader_in_another_ipc_namespace_uses_the_file(grandmaster, open_reader)
     read_clock = open_reader(grandmaster.start(), "unshare", "--map-root-user", "--ipc")
     wait_for_result(read_clock, (0, "locked", True))
     assert all(read_clock()[2] for _ in range(10))
+
+
+def test_reader_that_cannot_identify_the_creator_uses_the_file(grandmaster, open_reader):
+    read_clock = open_reader(grandmaster.start(), "unshare", "--user")
+    wait_for_result(read_clock, (0, "locked", True))
+    assert all(read_clock()[2] for _ in range(10))
+
+
+def test_restart_outlasts_a_mirror_that_it_cannot_retire(grandmaster, open_reader):
+    read_clock = open_reader(grandmaster.start())
+    wait_for_result(read_clock, LOCKED_WITHOUT_CALL)
+    # Until it is reaped, the process seems to run, as one of another PID namespace does.
+    zombie = grandmaster.process
+    zombie.kill()
+    os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT)
+    grandmaster.start()
+    assert read_clock()[2], "the first read under the new daemon must use the file"
+    zombie.wait()
+    wait_for_result(read_clock, LOCKED_WITHOUT_CALL)

@@ -6,17 +6,30 @@
 #include <cerrno>
 
 namespace synctree {
+namespace {
+
+/// A user namespace shows every user that it does not map as this one.
+constexpr uid_t kOverflowUserId = 65534;
+
+bool has_mirror_attributes(int segment_id, uid_t owner) {
+  shmid_ds status{};
+  return shmctl(segment_id, IPC_STAT, &status) == 0 && status.shm_perm.cuid == owner &&
+         status.shm_segsz == sizeof(ClockPage);
+}
+
+}  // namespace
 
 // In another IPC namespace, or after the writer's exit, the identifier names any segment or none.
 ClockPage* attach_mirror(std::uint64_t key, uid_t owner, int flags) {
-  if (key == 0) return nullptr;
   const int segment_id = get_segment_id(key);
+  // Under mlockall, attaching another program's segment would fault in all of it.
+  if (key == 0 || owner == kOverflowUserId || !has_mirror_attributes(segment_id, owner))
+    return nullptr;
   void* const address = shmat(segment_id, nullptr, flags);
   if (address == MAP_FAILED) return nullptr;
   auto* const page = static_cast<ClockPage*>(address);
-  shmid_ds status{};
-  if (shmctl(segment_id, IPC_STAT, &status) == 0 && status.shm_perm.cuid == owner &&
-      status.shm_segsz == sizeof(ClockPage) &&
+  // The identifier may have been reused since the first check.
+  if (has_mirror_attributes(segment_id, owner) &&
       page->records.get_newest_record().mirror_key == key) {
     return page;
   }

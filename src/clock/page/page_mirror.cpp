@@ -8,8 +8,10 @@
 #include <memory>
 #include <random>
 #include <system_error>
+#include <thread>
 
 #include "clock/page/mirror_mapping.hpp"
+#include "clock/published_clock.hpp"
 
 namespace synctree {
 
@@ -43,10 +45,14 @@ void PageMirror::renew_key() {
 void PageMirror::retire_mirror(std::uint64_t key) {
   ClockPage* const page = attach_mirror(key, geteuid(), 0);
   if (page == nullptr) return;
-  // The file may be a copy of a running writer's page.
+  // The file may be a copy of a running writer's page. But a creator also seems to run if it is a
+  // zombie or of another PID namespace, so its mirror must expire before the file changes.
   shmid_ds status{};
-  if (shmctl(get_segment_id(key), IPC_STAT, &status) == 0 && kill(status.shm_cpid, 0) != 0)
+  if (shmctl(get_segment_id(key), IPC_STAT, &status) == 0 && kill(status.shm_cpid, 0) != 0) {
     page->records.retire();
+  } else {
+    std::this_thread::sleep_for(kActivationDelay + kMaxMirrorAge);
+  }
   shmdt(page);
 }
 

@@ -28,7 +28,7 @@ class PageMirror {
   /// From the next record on, the readers of the previous file no longer accept this mirror.
   void renew_key();
 
-  /// Sends the readers of a dead writer's mirror back to the file.
+  /// Sends the readers of a dead writer's mirror back to the file. It may block for 265 ms.
   static void retire_mirror(std::uint64_t key);
 
  private:
