@@ -1,6 +1,7 @@
 #include "lab/model/healthy_holdover.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "lab/model/node_configuration.hpp"
 #include "lab/model/timeline.hpp"
@@ -22,6 +23,18 @@ Duration compute_max_duration(const Scenario& scenario, NodeIndex node) {
                                 to_seconds(scenario.duration)));
 }
 
+/// Returns the power cycles, and the resets of the PHC that the daemon cannot miss.
+std::set<ScenarioTime> list_clock_losses(const Scenario& scenario, NodeIndex node,
+                                         const NodeTimeline& timeline) {
+  std::set times(timeline.power_cycles.begin(), timeline.power_cycles.end());
+  for (const ScenarioEvent& event : scenario.list_events(scenario.nodes[node])) {
+    if (event.action == EventAction::kLinkFlap && event.step_ns != 0 &&
+        timeline.is_active(event.span.start))
+      times.insert(event.span.start);
+  }
+  return times;
+}
+
 }  // namespace
 
 std::vector<TimeSpan> list_healthy_holdovers(const Scenario& scenario, NodeIndex node) {
@@ -29,11 +42,13 @@ std::vector<TimeSpan> list_healthy_holdovers(const Scenario& scenario, NodeIndex
   const Duration max_duration = compute_max_duration(scenario, node);
   if (max_duration == 0s) return {};
   const NodeTimeline timeline = build_node_timeline(scenario, node);
+  const std::set<ScenarioTime> clock_losses = list_clock_losses(scenario, node, timeline);
   std::vector<TimeSpan> spans;
   for (const TimeSpan& loss : timeline.reference_losses) {
-    const auto power_cycle = std::ranges::lower_bound(timeline.power_cycles, loss.start);
-    const ScenarioTime end = power_cycle != timeline.power_cycles.end() ? *power_cycle : kNever;
-    spans.push_back({loss.start, std::min({loss.end, loss.start + max_duration, end})});
+    const auto clock_loss = clock_losses.lower_bound(loss.start);
+    const ScenarioTime end = clock_loss != clock_losses.end() ? *clock_loss : kNever;
+    if (end > loss.start)
+      spans.push_back({loss.start, std::min({loss.end, loss.start + max_duration, end})});
   }
   return spans;
 }

@@ -29,7 +29,7 @@ TEST(Traceability, AllowsTwoSecondsAfterTheGrandmasterFails) {
   }
 }
 
-TEST(Traceability, EndsAHealthyHoldoverAtItsDeclaredLimitOrAPowerCycle) {
+TEST(Traceability, EndsAHealthyHoldoverAtItsDeclaredLimitAPowerCycleOrAReset) {
   // The bound grows from 40 ns by 12.5 ns a second, for 20 s from the loss at 50 s.
   const auto count_failures = [](const std::string& events, ScenarioTime lock_end) {
     Scenario scenario = make_test_scenario(format_event("reference_loss", "gm-a", 140) + events);
@@ -45,6 +45,9 @@ TEST(Traceability, EndsAHealthyHoldoverAtItsDeclaredLimitOrAPowerCycle) {
   const std::string power_cycle =
       R"(, { at_s = 55, action = "crash", nodes = ["gm-a"], duration_s = 1, power_cycle = true })";
   EXPECT_EQ(count_failures(power_cycle, 60s), 3);
+  const std::string reset =
+      R"(, { at_s = 55, action = "link_flap", nodes = ["gm-a"], duration_s = 1, step_ns = 1e9 })";
+  EXPECT_EQ(count_failures(reset, 60s), 3);
 }
 
 TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
