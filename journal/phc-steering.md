@@ -87,3 +87,6 @@ it proves the limit of 1 ms.
 Keeping only the link's rate was not enough. The source's set had intersected the rates of many replies,
 and restarting it widened the rate from 53 to 66 ppb in the unit test. That can undo a frequency check
 that has just passed.
+
+A relay that is killed inside the step has not told its clients. That is safe, because a restart on a page
+without a lock draws a new oscillator epoch, so they discard their links.

@@ -93,6 +93,21 @@ def test_relay_serves_after_its_steered_phc_restarts_at_zero(network, kernel, re
     assert radio.get_counter("malformed_count") == 0
 
 
+def read_oscillator_epochs(daemon):
+    """Returns the epochs in the CBOR checkpoints of the daemon's page file."""
+    return set(re.findall(rb"(?s)oscillator_epoch\x1b(.{8})", daemon.page_path.read_bytes()))
+
+
+def test_restart_before_the_first_lock_starts_an_oscillator_epoch(network, kernel, grandmaster):
+    """A process that dies inside its first step has not told its link-only clients of it."""
+    relay = network.add_daemon("relay", "relay", [grandmaster])
+    start_on_phc(kernel, relay, steer_phc=True, phc_keeps_adjustment=True)
+    epochs = wait_until(lambda: read_oscillator_epochs(relay), "the checkpoint is stored")
+    relay.stop(signal.SIGKILL)
+    start_on_phc(kernel, relay, steer_phc=True, phc_keeps_adjustment=True)
+    wait_until(lambda: read_oscillator_epochs(relay) - epochs, "the checkpoint has a new epoch")
+
+
 def test_reset_clock_ends_a_long_wait_after_a_reset(kernel, grandmaster, relay):
     start_on_phc(kernel, relay).wait_for_status(state="locked")
     grandmaster.stop()
