@@ -59,7 +59,9 @@ TEST(SteeredOutputTest, StepOfThePhcDoesNotRepeatTheWaitForAMajority) {
   TestNetwork::Host& radio = network.add_host(Role::kRadio, {2, 3});
   const auto is_locked = [&] { return radio.get_status().clock.state == ClockState::kLocked; };
   radio.is_phc_aligned = false;
-  ASSERT_FALSE(network.run_until([&] { return radio.refused_lock.has_value(); }, 14s));
+  const auto has_offered_lock = [&] { return radio.refused_lock.has_value(); };
+  ASSERT_FALSE(network.run_until(has_offered_lock, 14s));
+  ASSERT_TRUE(network.run_until(has_offered_lock, 6s));
   step_before_first_lock(network, radio, -4us);
   ASSERT_FALSE(is_locked());
   EXPECT_TRUE(network.run_until(is_locked, 6s));
