@@ -73,4 +73,6 @@ That change was not measured by itself.
 | `transmit_ratio` | 0.919 | 0.948 | 0.950 |
 | Networks with a violation, all late locks with a budget of 1.5 or 2 µs | 18 | 16 | 13 |
 
+On carrier-chaos with `radio_scale = 0.003`, seeds 11 and 12, `transmit_ratio` went from 0.9682 and 0.9729 to 0.9679 and 0.9774.
+
 Open: a radio whose two parents both hover at the budget changes between them at once, 46 times in one network, because that rule has no delay.
