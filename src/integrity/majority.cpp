@@ -27,4 +27,10 @@ std::optional<Interval> find_majority(std::span<const Vote> votes) {
   return majority;
 }
 
+bool is_single_vote(std::span<const Vote> votes) {
+  return votes.size() == 1 || std::ranges::all_of(votes, [&](const Vote& vote) {
+           return vote.branch != 0 && vote.branch == votes.front().branch;
+         });
+}
+
 }  // namespace synctree

@@ -17,4 +17,7 @@ struct Vote {
 /// can inherit one error, so they share one vote.
 [[nodiscard]] std::optional<Interval> find_majority(std::span<const Vote> votes);
 
+/// Returns whether all of `votes` share one vote.
+[[nodiscard]] bool is_single_vote(std::span<const Vote> votes);
+
 }  // namespace synctree

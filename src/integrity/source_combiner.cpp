@@ -222,11 +222,12 @@ void SourceCombiner::apply_majority(Instant now) {
     SourceBound& voter = *voters[index];
 
     if (majority_ns && majority_ns->overlaps(votes[index].time_ns)) {
-      // A lone source is its own majority, which is no evidence against its refusal.
-      // A conflicting source that was reloaded or restarted has a horizon to vote again.
-      const bool awaits_conflicting_source = voters.size() == 1 &&
+      // A lone vote is its own majority, which is no evidence against a refusal. A conflicting
+      // source has a horizon to vote again, from when both can have a grandmaster.
+      const bool awaits_conflicting_source = is_single_vote(votes) &&
                                              voter.record_.find_refusal() != nullptr &&
                                              voter.suspicion_time_ > now.monotonic - kHorizon;
+      if (awaits_conflicting_source && !voter.has_chain_) voter.suspicion_time_ = now.monotonic;
       if (!voter.has_missed_checkpoint() && !awaits_conflicting_source) voter.clear_suspicion();
     } else {
       voter.refuse_set(now.monotonic, std::nullopt, true);

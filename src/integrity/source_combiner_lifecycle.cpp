@@ -120,7 +120,10 @@ void SourceCombiner::process_revocations(MonotonicTime now) {
   for (SourceBound* source : sources_) {
     std::optional<ParentPremises>& premises = source->get_premises();
     if (!premises) continue;
-    edits_->merge_times(premises->last);
+    // An unused parent may be a descendant, through which a revocation would return for ever.
+    Premises merged = premises->last;
+    if (!source->record_.is_used && !source->has_unknown_use_) merged.revocation_time_ms = 0;
+    edits_->merge_times(merged);
     if (is_future_edit(premises->known_time_ms, edits_->get_time())) premises->known_time_ms = 0;
   }
   const auto find_revoked = [&] {

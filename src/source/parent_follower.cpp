@@ -194,6 +194,7 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
     selector_.advance_label(now.monotonic,
                             state.target.time->set.clamp(ReferenceTime::max(), 0).time);
   }
+  state.status.served.branch = branch_;
   state.status.label = selector_.get_label();
   state.status.grandmaster = grandmaster_;
   return state;
@@ -247,6 +248,7 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
     state.target.time.reset();
   }
   lease_ = {};
+  branch_ = 0;
   reference_->describe_route(now, record, grandmaster_, state);
   if (has_locked && record.parent == 0 && now.oscillator >= record.activation_time)
     selector_.advance_root_label(now.monotonic, state.status.estimate.time);
@@ -270,9 +272,8 @@ void ParentFollower::describe_route(Instant now, const Candidate& active, bool h
   state.status.lease_age_ms = static_cast<std::uint16_t>(
       std::min(now.monotonic - reply.request_time, kLeaseDuration) / 1ms);
   const std::uint32_t branch = reply.status.served.branch;
-  state.status.served.branch =
-      branch != 0 ? branch
-                  : static_cast<std::uint32_t>(compute_field_checksum(config_.port.identity));
+  branch_ = branch != 0 ? branch
+                        : static_cast<std::uint32_t>(compute_field_checksum(config_.port.identity));
   const ClockIdentity parent = reply.identity.clock_identity;
   if (last_parent_ != 0 && last_parent_ != parent) ++parent_change_count_;
   if (state.target.time) last_parent_ = parent;

@@ -103,6 +103,7 @@ class ParentFollower {
   GrandmasterData grandmaster_;
   OscillatorTime served_lease_expiry_ = OscillatorTime::min();
   ClockIdentity last_parent_ = 0;
+  std::uint32_t branch_ = 0;  ///< Of the last active parent, whose error a holdover keeps.
   std::uint64_t parent_change_count_ = 0;
   std::uint64_t active_exchange_count_ = 0;
   std::uint32_t session_count_ = 0;
