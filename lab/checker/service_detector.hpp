@@ -15,6 +15,10 @@ inline constexpr unsigned kAcknowledgeCancelTlv = 0x0007;
 inline constexpr unsigned kPadTlv = 0x8008;
 inline constexpr unsigned kLinkOnlyFlag = 0x40;
 inline constexpr std::size_t kTimePropertiesOffset = 7;
+inline constexpr std::size_t kCorrectionOffset = 8;
+inline constexpr std::size_t kCorrectionSize = 8;
+inline constexpr std::size_t kTypeSpecificOffset = 16;
+inline constexpr std::size_t kTypeSpecificSize = 4;
 inline constexpr std::size_t kTimestampOffset = 34;
 inline constexpr std::size_t kTimestampSize = 10;
 
@@ -40,7 +44,10 @@ inline constexpr std::size_t kTimestampSize = 10;
 /// Returns true for a timing message without time, and for a grant that is marked as link-only.
 [[nodiscard]] inline bool is_link_only(std::span<const std::uint8_t> payload) {
   const unsigned type = read_message_type(payload);
+  // A Delay_Resp returns the correctionField of its request.
   if (type == kAnnounce || payload[kTimePropertiesOffset] != 0 ||
+      (type != kDelayResp && !is_zero(payload.subspan(kCorrectionOffset, kCorrectionSize))) ||
+      !is_zero(payload.subspan(kTypeSpecificOffset, kTypeSpecificSize)) ||
       has_tlv(payload, [](const Tlv& tlv) { return !holds_no_time(tlv); }))
     return false;
   return type == kSignaling ? has_tlv(payload, has_link_only_flag)

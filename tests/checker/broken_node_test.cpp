@@ -144,6 +144,8 @@ TEST(BrokenNode, LeakingTimeThroughOneLinkOnlyReplyViolatesEarlyService) {
        })},
       {"Announce",
        edit_message([](Message& message) { message = {.type = MessageType::kAnnounce}; })},
+      {"correctionField", [](Payload& payload) { payload.at(13) = 1; }},
+      {"messageTypeSpecific", [](Payload& payload) { payload.at(19) = 1; }},
       {"padding", [](Payload& payload) { payload.back() = 1; }}};
   for (const auto& [name, leak] : leaks)
     EXPECT_EQ(simulate_leak(leak), (Counts{{"early_service", 1}})) << name;
