@@ -114,6 +114,9 @@ with only the unit's user and capabilities; a deleted and recreated interface, a
 that move clients between four workers, or remove them; 1,000 wrong checksums, all counted as malformed; and 20,000 truncated,
 fragmented or altered frames. The test kernel has no VLAN or bonding driver, and no device with hardware timestamps.
 
-One difference from UDP remains. A poll reads the socket before the ring, so 1,200 unsigned copies a second of a client's request,
-too long for the ring, use up its rate limit before its own requests are read, and it enters holdover. On UDP, or with copies
-that fit the ring, it kept about 40% of its replies.
+A third defect was fixed later. A poll read the socket before the ring, so 1,200 unsigned copies a second of a client's request,
+too long for the ring, used up its rate limit before its own requests were read, and it entered holdover. On UDP, or with copies
+that fit the ring, it kept about 40% of its replies. Each poll now reads the ring first, and the client stays locked.
+Merging the two by timestamp would give UDP's exact order, but needs partly consumed batches. Revoking the permit at an oversized
+request would miss fragments and IP options. The opposite starvation needs a client on the socket while copies reach the ring, but
+both have the same permit.

@@ -2,6 +2,7 @@
 
 import signal
 import socket
+import sys
 import time
 from pathlib import Path
 
@@ -133,6 +134,17 @@ def test_client_behind_destination_nat_stays_on_udp(link):
     link.start().radio.wait_for_status(state="locked")
     assert link.server.get_counter("raw_request_count") == 0
     assert link.server.get_counter("raw_frame_count") == 0
+
+
+def test_oversized_copies_of_a_request_leave_its_client_locked(link):
+    link.start().wait_for_fast_path()
+    state_changes = link.radio.read_state_changes()
+    received_count = link.server.get_counter("received_count")
+    program = Path(__file__).with_name("flood_requests.py")
+    run_command(*link.client_host.command_prefix, sys.executable, program, "client0", EVENT_PORT, 4)
+    # The server answers at most 256 requests a second of one client.
+    assert link.server.get_counter("received_count") - received_count > 2 * 256 * 4
+    assert link.radio.read_state_changes() == state_changes
 
 
 def test_paused_server_sends_nothing_and_then_resumes(link):

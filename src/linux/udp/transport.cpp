@@ -99,8 +99,10 @@ bool Transport::receive_event_packets() {
   bool has_ring_backlog = fast_path_ != nullptr;
   do {
     if (packet_count > 0) complete_batch();
-    has_socket_backlog = has_socket_backlog && is_full_batch(receive_packets(Channel::kEvent));
+    // The ring is first. Otherwise, copies of a request that the filter passes to the socket, such
+    // as oversized ones, would use up the client's rate limit before its own request is read.
     has_ring_backlog = has_ring_backlog && is_full_batch(receive_raw_requests());
+    has_socket_backlog = has_socket_backlog && is_full_batch(receive_packets(Channel::kEvent));
   } while ((has_socket_backlog || has_ring_backlog) &&
            cost < kMaxEventPacketCount * kHandledPacketCost);
   has_event_backlog_ = has_socket_backlog || has_ring_backlog;
