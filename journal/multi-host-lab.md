@@ -78,3 +78,21 @@ Run 1's check took 14 s, against 1.1 s without outages. It runs on one core, so 
 
 On one saturated machine of 32 cores, 60 hosts ran demo.toml for 10 s and passed. Six hosts with 300,000 radios that never boot took 12 s to prepare,
 0.3 s to merge and 6.4 s to check. No run has had 300,000 running radios.
+
+## Independent test
+
+Twelve nodes on up to four hosts on loopback (`run`). One defect, fixed: a delay was measured only when a message arrived. So a
+partition between hosts that began in a scenario's last 10 s, and ended before the silence timeout, lost every crossing packet, and
+the run passed. Each host now also counts the age of every other host's last status at the end.
+
+What held:
+
+- A host that is killed or stopped 0.1 s before the end, or in the merge, gives status 3. If host 0 stops for over 10 s when it
+  already has all records, it reports the complete result, and only the others exit with 3.
+- A one-way route change on one radio of host 2 gives 1,069 `bound` violations, against 1,059 on one host.
+- A pause and PHC resets of hosted radios, `steer_phc`, and `restore_files` with `snapshot` pass on one host and on four. With the
+  last, the worst errors of eight seeds are 23 to 106 ns on one host and 43 to 117 ns on four. One more run on four had 171 ns.
+- With the tolerance of `early_service` set to -100 s, all four runs of the relays violate it on one host and on four, so the check
+  sees packets in bundles and across hosts.
+- A different `--set` or `--duration-s`, a repeated index, a host restarted during the handshake, hosts without nodes, and 200
+  connections with random or oversized frames.

@@ -30,10 +30,11 @@ FileDescriptor open_gateway_socket(const SharedState& state) {
 }  // namespace
 
 Gateway::Gateway(SharedState& state, const Checker& checker, std::span<const HostIndex> node_hosts,
-                 std::size_t host_count, Duration clock_skew)
+                 std::size_t host_count, HostIndex own_index, Duration clock_skew)
     : state_(state),
       checker_(checker),
       node_hosts_(node_hosts),
+      own_index_(own_index),
       clock_skew_(clock_skew),
       socket_(open_gateway_socket(state)),
       writer_(std::make_unique<BundleWriter>(state, ::sendmmsg)),
@@ -109,6 +110,7 @@ void Gateway::handle_status(Peer& peer, const Status& status, ScenarioTime now) 
     state_.advance_time(lag);
     now += lag;
   }
+  peer.status_time = status.time;
   peer.next_min_delay = std::min(peer.next_min_delay, now - status.time);
   if (peer.min_delay != kNever && status.min_delay != kNever) {
     const Duration skew = std::chrono::abs(peer.min_delay - status.min_delay) / 2;
@@ -145,9 +147,14 @@ CheckProgress Gateway::get_progress() const {
   return total;
 }
 
-CrossingStatistics Gateway::get_statistics() const {
+CrossingStatistics Gateway::get_statistics(ScenarioTime end_time) const {
   CrossingStatistics statistics = statistics_;
   statistics.latencies.merge(window_latencies_);
+  for (HostIndex host = 0; host < peers_.size(); ++host) {
+    if (host == own_index_) continue;
+    const Duration delay = end_time - std::max(peers_[host].status_time, kBootDuration);
+    statistics.max_status_delay = std::max(statistics.max_status_delay, delay);
+  }
   std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
   socklen_t size = sizeof counters;
   check_system_call(::getsockopt(socket_.get(), SOL_SOCKET, SO_MEMINFO, counters.data(), &size),

@@ -18,7 +18,7 @@ class Gateway {
  public:
   /// `node_hosts` is by node index. True time on this host is `clock_skew` ahead on purpose.
   Gateway(SharedState& state, const Checker& checker, std::span<const HostIndex> node_hosts,
-          std::size_t host_count, Duration clock_skew);
+          std::size_t host_count, HostIndex own_index, Duration clock_skew);
 
   /// Queues what the nodes have sent, and a periodic status. `connections` is by host index.
   void collect_frames(std::span<Connection> connections);
@@ -29,7 +29,8 @@ class Gateway {
 
   /// Covers all hosts.
   [[nodiscard]] CheckProgress get_progress() const;
-  [[nodiscard]] CrossingStatistics get_statistics() const;
+  /// A status that has not arrived by `end_time`, the end of the scenario, counts as delayed.
+  [[nodiscard]] CrossingStatistics get_statistics(ScenarioTime end_time) const;
 
  private:
   struct Status {
@@ -43,6 +44,7 @@ class Gateway {
     /// The least difference between this host's time at the arrival of a status, and its own time.
     Duration min_delay = kNever;       ///< In the last complete window.
     Duration next_min_delay = kNever;  ///< In the current window.
+    ScenarioTime status_time{};        ///< `Status::time` of the last status.
     CheckProgress progress;
     std::vector<std::uint8_t> bundle;  ///< For that host.
   };
@@ -57,6 +59,7 @@ class Gateway {
   SharedState& state_;
   const Checker& checker_;
   std::span<const HostIndex> node_hosts_;
+  HostIndex own_index_;
   Duration clock_skew_;
   FileDescriptor socket_;
   std::unique_ptr<BundleWriter> writer_;

@@ -28,7 +28,8 @@ class Supervisor {
         injector_(context, processes, sampler_) {
     if (run.options.count_hosts() == 1) return;
     gateway_ = std::make_unique<Gateway>(context.state, context.checker, run.node_hosts,
-                                         run.options.count_hosts(), run.options.clock_skew);
+                                         run.options.count_hosts(), run.options.host_index,
+                                         run.options.clock_skew);
   }
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;
@@ -99,7 +100,7 @@ class Supervisor {
                      .runner_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_time,
                      .has_realtime_stepped = read_realtime_offset() != start_realtime_offset};
     run_.mesh.set_gateway(nullptr);
-    if (gateway_) health.crossing = gateway_->get_statistics();
+    if (gateway_) health.crossing = gateway_->get_statistics(scenario.duration);
     processes_.check_processes();
     injector_.report_first_services();
     for (const NodeIndex node : context_.nodes) {

@@ -22,10 +22,12 @@ class MultiHostRun:
         self.scenario = write_scenario(output_directory, **scenario_keys)
         self.endpoints = reserve_endpoints(host_count)
         self.processes = {}
+        self.command_prefix = []
 
     def start_host(self, index, *arguments, program=SYNCTREE_LAB):
         hosts = ",".join(f"{address}:{port}" for address, port in self.endpoints)
         self.processes[index] = self.network.start_process(
+            *self.command_prefix,
             *(program, "run", self.scenario, "--output", self.output_directory),
             *("--hosts", hosts, "--host-index", index, *arguments),
             stderr=subprocess.PIPE,
@@ -126,6 +128,21 @@ def test_stalled_host_voids_the_run(network, tmp_path):
     first_host, stalled_host = run.read_report()["hosts"]
     assert "from another host took" in first_host["void_reason"]
     assert "sampling fell" in stalled_host["void_reason"]
+
+
+def test_partition_that_outlasts_the_scenario_voids_the_run(network, tmp_path):
+    run = MultiHostRun(network, tmp_path, 2, duration_s=8)
+    run.command_prefix = network.create_loopback_namespace()
+    run.start_hosts().wait_for_start()
+    time.sleep(5)
+    chain = "chain rules { type filter hook input priority 0; ip protocol tcp drop; }"
+    run_command(*run.command_prefix, "nft", f"table ip test {{ {chain}; }}")
+    time.sleep(4)
+    run_command(*run.command_prefix, *"nft delete table ip test".split())
+    run.wait_for_exit(3)
+    first_host, second_host = run.read_report()["hosts"]
+    assert "from another host took" in first_host["void_reason"]
+    assert "from another host took" in second_host["void_reason"]
 
 
 def test_large_clock_skew_voids_the_run(network, tmp_path):
