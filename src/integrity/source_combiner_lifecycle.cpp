@@ -137,7 +137,9 @@ void SourceCombiner::process_revocations(MonotonicTime now) {
     SourceBound& source = *revoked_sources.emplace_back(*revoked);
     const auto [shift_ns, origin] = std::exchange(source.revocation_, {}).value();
     const bool was_used = std::exchange(source.record_.is_used, false);
-    if (source.has_unknown_use_ || was_used || origin == RevocationOrigin::kLocal)
+    // After a loss of files, an edit time may be new only to this node, so each client judges it.
+    if (was_used || origin == RevocationOrigin::kLocal ||
+        (source.has_unknown_use_ && origin == RevocationOrigin::kParent))
       counted_origin = std::max(origin, counted_origin.value_or(origin));
     max_shift_ns = std::max(shift_ns, max_shift_ns);
     exempt_from_revocation(now, source.record_);

@@ -50,6 +50,8 @@ void EditLog::add_revocation(RevocationOrigin origin) {
     return;
   implied_digest_ = 0;
   raise_times(record_.edit_time_ms + 1);
+  // After a loss of files, that time can precede those that the clients have seen.
+  if (!now_) raise_times(record_.configured_time_ms);
   record_.is_undated = true;
 }
 
