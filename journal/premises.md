@@ -78,3 +78,39 @@ It was not traced. 0.7.0 restarted its clients' sets at such a loss, which proba
 | Seed 77, index 2355 | A false `max_asymmetry_ns` is still declared, and the other parent's bound overlaps. 0.7.0 does the same | None: a known issue |
 | Seed 9001, index 3318 | One read, 0.5 s after a relay with a false limit first served. The limit is still declared, and the checker's excuse, which counts whole seconds, starts 16 ms later | None |
 | Seed 9001, index 8132 | The radio keeps a bound of 29 µs after an edit has explained a step of that size, probably by rule 9 | Open |
+
+## Independent test
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Seed 9001, index 3318 | The checker was wrong. The radio's exchange came at 131.97 s and its update at 131.984 s, but the exchange was credited to the next sample, at 132.05 s | An exchange lies between two samples, so the excuse starts in the second of the earlier one |
+| The sweep did not test premises without time | Only a reply with time ended an excuse | A denial and a link-only reply end it too |
+| It did not test edit times | Two lost disks around one edit were too rare | In a quarter of the edits, all relays lose their disks |
+| With real daemons in a ring, two lost disks gave the radio 256 s without an edit | A relay without files heard a parent's premises before that parent had learned an old edit time. It took the rise for an edit, and counted a revocation. `none` missed this, because no configuration had an edit time. With old times, 300 of 300 schedules revoked | An edit time from a source that the node has not used is only passed down. Schedules start with old edit times: 0 of 300 |
+| Seed 7311, index 151: 31 µs at a bound of 5 µs | A relay without files and without time reloaded a correction, and dated it 1 ms after its previous edit. The radio had seen a later time. The needless revocation above had hidden this | Without time, a revocation takes at least the configured time |
+
+The indices of the earlier tables belong to the generator before these changes.
+
+| Mutant | Schedules | Unsafe |
+|---|---|---|
+| Premises count only in replies with time | 200, earlier generator | 6 |
+| Link-only replies revoke nothing | 200, earlier generator | 3 |
+| A later time revokes nothing; times are not merged; a configured time is ignored at a start | 150 each | 1 each, and 2 or 3 late locks. None in 200 of the earlier generator |
+| Denials revoke nothing; counts revoke nothing; digests revoke nothing | 150 each, dated | 0, because link-only replies and times carry the same edits |
+
+These held with real daemons: a correction in a ring with lost disks and edit times that were 30 s early, 20 s late or a day late; four mixed
+chains with 0.7.0; upgrade, rollback and upgrade; 150 times SIGKILL; a deleted or truncated page file; a full tmpfs. Their costs:
+
+- A configured time in the future revokes at each lost disk of that node.
+- If the tmpfs fills before the checkpoint has its blocks, the next restart gives 256 s until a source answers. No alarm says so.
+- A relay of 0.7.0 keeps that release's 256 s after a lost disk, and can refuse a corrected parent.
+- A server with time that denies a client, as when it is full, sends no premises. This was read in the code, and not run.
+
+**Can the 256 s during an outage be less?** Not by the shift: a polygon extrapolates from two false inequalities, so its error can exceed the edit.
+The last exchange without any path limit, composed with the parent's set and grown at `max_offset_ppb`, would be sound for a node's own edit of a path limit.
+It needs a second stored set for each source, and helps no client, because a relay without a chain narrows nothing. It was not built.
+
+**Broken limits, seed 90777, index 391.** It has no `bound` violation now, but one of `frequency` and one of `traceability`, under a 33 ppb step in a one-way queue.
+On the same schedule and 8 seeds, 0.7.0 has those two and also violates `bound` on all 8, with or without the lost disk, and this build on none. So it is no regression.
+The generator of 0.7.0 draws another schedule for that index, with receivers on both relays. There `traceability` now fails on 6 to 8 of 8 seeds, and in 0.7.0 on none:
+a relay that loses its receiver picks the grandmaster that later steps, where 0.7.0 picked the other relay. The cause of that choice was not traced.

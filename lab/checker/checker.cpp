@@ -220,6 +220,10 @@ void Checker::observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t 
   implementation_->get_monitor(node).exchanges.observe_exchanges(server, count);
 }
 
+void Checker::observe_timeless_answer(NodeIndex node, NodeIndex server) {
+  implementation_->get_monitor(node).exchanges.observe_timeless_answer(server);
+}
+
 void Checker::observe_sent_packets(NodeIndex node, std::uint64_t count) {
   implementation_->get_monitor(node).sent_packet_count += count;
 }

@@ -57,6 +57,8 @@ class Checker {
   /// the node `server` since the last call, not counting the link's duplicates. Call before the
   /// first sample whose read may depend on them.
   void observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t count = 1);
+  /// The same for a packet for which `is_timeless_answer` holds. It must pass on a correction.
+  void observe_timeless_answer(NodeIndex node, NodeIndex server);
 
   /// Reports that `node` has sent `count` more messages after the warm-up.
   void observe_sent_packets(NodeIndex node, std::uint64_t count);

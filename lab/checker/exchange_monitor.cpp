@@ -45,13 +45,18 @@ std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const Published
                                               FailureLog& failure_log) {
   std::uint32_t active_count = 0;
   bool parent_confirmed = status.parent == kNoNode;
+  const ScenarioTime second = std::chrono::floor<std::chrono::seconds>(time);
+  const ScenarioTime previous_second = std::exchange(sample_second_, second);
   for (std::size_t index = 0; index < candidates_.size(); ++index) {
     Candidate& candidate = candidates_[index];
     const std::uint32_t count = std::exchange(candidate.new_exchange_count, 0);
     if (count > 0) candidate.last_exchange_time = time;
-    if (count > 0 && !exchange_seconds_.empty()) {
-      const ScenarioTime second = std::chrono::floor<std::chrono::seconds>(time);
-      exchange_seconds_[index] += Span(second, second + 1s);
+    const bool has_answer = std::exchange(candidate.has_new_answer, false) || count > 0;
+    if (has_answer && !exchange_seconds_.empty()) {
+      ParentSeconds& seconds = exchange_seconds_[index];
+      seconds.answers += Span(second, second + 1s);
+      // The checker also evaluates the updates between two samples, which can follow the exchange.
+      if (count > 0) seconds.exchanges += Span(previous_second, second + 1s);
     }
     total_counts_.front() += count;
     if (candidate.node == status.parent) {

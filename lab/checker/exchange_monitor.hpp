@@ -21,6 +21,10 @@ class ExchangeMonitor {
     }
   }
 
+  void observe_timeless_answer(NodeIndex server) {
+    for (Candidate& candidate : candidates_) candidate.has_new_answer |= candidate.node == server;
+  }
+
   /// Returns the number of exchanges with the active parent since the previous sample.
   std::uint32_t observe_sample(ScenarioTime time, const PublishedStatus& status,
                                FailureLog& failure_log);
@@ -45,6 +49,7 @@ class ExchangeMonitor {
     NodeIndex node = 0;
     std::uint32_t new_exchange_count = 0;
     ScenarioTime last_exchange_time = -kNever;
+    bool has_new_answer = false;
   };
 
   /// Consecutive windows above the share that a node of this role may use without a survey.
@@ -62,6 +67,7 @@ class ExchangeMonitor {
   ScenarioTime locked_on_parent_since_{};
   ScenarioTime unlocked_time_{};  ///< Of the last sample without a lock.
   ScenarioTime second_end_ = 1s;
+  ScenarioTime sample_second_{};  ///< The start of the second of the last sample.
   boost::container::small_vector<Candidate, 3> candidates_;
   /// Exchanges in each of the last seconds, newest first.
   std::array<std::uint32_t, kMinRateWindow.count()> active_counts_{};

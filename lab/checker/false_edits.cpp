@@ -22,10 +22,10 @@ Span extend_to_publication(const NodeHistory& node, TimeSpan span) {
   return {std::chrono::floor<std::chrono::seconds>(span.start), end};
 }
 
-/// Returns a time by which a reply that left after `time` has arrived. The replies of the first
-/// second with an exchange may have waited in a socket.
-ScenarioTime find_reply_time(const SpanSet& exchange_seconds, ScenarioTime time) {
-  return std::min(find_deadline(exchange_seconds & Span(time, kNever), 1s) + 1s, kNever);
+/// Returns a time by which an answer that left after `time` has arrived. The answers of the first
+/// of `answer_seconds` may have waited in a socket.
+ScenarioTime find_answer_time(const SpanSet& answer_seconds, ScenarioTime time) {
+  return std::min(find_deadline(answer_seconds & Span(time, kNever), 1s) + 1s, kNever);
 }
 
 /// Returns `span`, as extended by `extend_span`. A restored page from that time brings the false
@@ -68,15 +68,16 @@ std::vector<SpanSet> list_false_limit_spans(const NetworkHistory& history,
     for (NodeIndex node = 0; node < spans.size(); ++node) {
       const std::vector<ParentLink>& parents = scenario.nodes[node].parents;
       for (std::size_t index = 0; index < parents.size(); ++index) {
+        if (previous[parents[index].node].empty()) continue;
+        const ParentSeconds& seconds = exchanges[node]->at(index);
         const auto extend_span = [&](TimeSpan span) {
-          return extend_to_publication(
-              history.get_node(node),
-              {span.start, find_reply_time(exchanges[node]->at(index), span.end)});
+          return extend_to_publication(history.get_node(node),
+                                       {span.start, find_answer_time(seconds.answers, span.end)});
         };
         for (const Span& span : previous[parents[index].node]) {
           // A reply can arrive in the second after it left.
           const SpanSet used =
-              exchanges[node]->at(index) & Span(span.lower(), std::min(span.upper() + 1s, kNever));
+              seconds.exchanges & Span(span.lower(), std::min(span.upper() + 1s, kNever));
           if (used.empty()) continue;
           spans[node] +=
               include_restored_pages(history, node, {lower(used), span.upper()}, extend_span);

@@ -19,8 +19,16 @@ struct ProcessRun {
   std::optional<ScenarioTime> first_service;
 };
 
-/// For each parent of a node, the whole seconds in which an exchange with it completed.
-using ExchangeSeconds = std::vector<SpanSet>;
+/// The whole seconds in which a node received packets of one parent.
+struct ParentSeconds {
+  SpanSet exchanges;  ///< An exchange may have completed in each of these.
+  SpanSet answers;    ///< A sample in each of these followed a new reply or denial.
+
+  void transfer_members(auto& archive) { archive.transfer_values(exchanges, answers); }
+};
+
+/// One entry for each parent of a node.
+using ExchangeSeconds = std::vector<ParentSeconds>;
 
 struct NodeHistory {
   const StatusLog* status_log = nullptr;

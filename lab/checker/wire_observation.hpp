@@ -119,4 +119,18 @@ struct Tlv {
          });
 }
 
+/// Returns true for a link-only reply, and for a denial in a session of synctree.
+[[nodiscard]] inline bool is_timeless_answer(std::span<const std::uint8_t> payload) {
+  using ptp_layout::Tlv;
+  if (is_reply(payload)) return !completes_exchange(payload);
+  const auto is_denial = [](const Tlv& tlv) {
+    return tlv.type == ptp_layout::kGrantTlv && !ptp_layout::is_grant(tlv);
+  };
+  return payload.size() >= ptp_layout::kFirstTlvOffset &&
+         ptp_layout::read_message_type(payload) == ptp_layout::kSignaling &&
+         ptp_layout::has_tlv(payload, is_denial) &&
+         ptp_layout::has_tlv(payload,
+                             [](const Tlv& tlv) { return tlv.is_item(ptp_layout::kSessionItem); });
+}
+
 }  // namespace synctree::lab

@@ -62,7 +62,9 @@ EditTime find_edit_time(const ScenarioEvent& event, ScenarioTime start_time, Sce
                              config.max_timestamp_error_ns != NodeConfig{}.max_timestamp_error_ns;
   const ScenarioTime read_time = needs_restart ? start_time : time;
   const ScenarioTime edge = event.span.end <= read_time ? event.span.end : event.span.start;
-  return edge > 0s && edge <= read_time ? to_edit_time(to_reference_time(edge)) : 0;
+  // An edit that is in force at 0 s is a day old. Those of the first nodes are the newest.
+  if (edge == 0s) return to_edit_time(to_reference_time(-24h - event.nodes.front() * 1s));
+  return edge <= read_time ? to_edit_time(to_reference_time(edge)) : 0;
 }
 
 void remove_narrowing(ConfigEdit& edit) {

@@ -201,6 +201,8 @@ void NetworkPort::deliver_datagram(Instant now, Datagram& datagram, NodeProcess&
   if (is_server_) service_detector_.observe_received_packet(datagram.sender, packet.payload);
   if (!datagram.is_duplicate && completes_exchange(packet.payload)) {
     context_.checker.observe_exchanges(node_, datagram.sender);
+  } else if (!datagram.is_duplicate && is_timeless_answer(packet.payload)) {
+    context_.checker.observe_timeless_answer(node_, datagram.sender);
   }
   prefetcher_.load_portion();
   process.handle_packet(now, packet);

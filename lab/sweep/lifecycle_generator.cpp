@@ -22,6 +22,7 @@ class LifecycleGenerator {
 
   Schedule draw_schedule() {
     draw_network();
+    add_old_edits();
     for (std::size_t count = random_.draw_integer(4, 15); count > 0; --count) {
       add_operation(random_.draw_integer(0, schedule_.nodes.size() - 1));
       time_s_ += random_.draw_element({0.01, 0.1, 1.0, 8.0, 25.0});
@@ -77,6 +78,17 @@ class LifecycleGenerator {
     schedule_.settling_s = kSettlingS;
   }
 
+  /// The nodes of a fleet have edit times from before the schedule, which a lost disk forgets.
+  void add_old_edits() {
+    for (std::size_t node = 0; node < schedule_.nodes.size(); ++node) {
+      if (random_.draw_bernoulli(0.5)) continue;
+      schedule_.events.push_back({.action = kReconfigure,
+                                  .start_s = 0,
+                                  .targets = {node},
+                                  .keys = ", add = { max_timestamp_error_ns = 1 }"});
+    }
+  }
+
   /// Returns the index of the new event.
   std::size_t add_event(EventAction action, std::size_t node, std::string keys = "") {
     time_s_ += kStepS;
@@ -99,10 +111,10 @@ class LifecycleGenerator {
     if (!crashes_.contains(node)) crashes_[node] = add_event(kCrash, node);
   }
 
-  void restart_node(std::size_t node) {
+  void restart_node(std::size_t node, bool loses_disk = false) {
     crash_node(node);
     const std::size_t crash = crashes_.extract(node).mapped();
-    const std::size_t method = random_.draw_integer(0, 6);
+    const std::size_t method = loses_disk ? 1 : random_.draw_integer(0, 6);
     if (method == 0) schedule_.events[crash].keys = ", power_cycle = true";
     if (method == 1) schedule_.events[crash].keys = R"(, power_cycle = true, disk = "empty")";
     if (method == 2) {
@@ -120,10 +132,19 @@ class LifecycleGenerator {
     end_event(crash);
   }
 
-  /// Calls `edit_config`, which takes effect by a reload or a restart.
+  /// Calls `edit_config`, which takes effect by a reload or a restart. If all relays lose their
+  /// disks meanwhile, only the edit's time reaches the radio.
   void apply_edit(std::size_t node, const auto& edit_config, bool needs_restart = false) {
+    std::vector<std::size_t> relays;
+    if (random_.draw_bernoulli(0.25)) {
+      for (std::size_t index = 0; index < schedule_.nodes.size(); ++index) {
+        if (schedule_.nodes[index].role == Role::kRelay) relays.push_back(index);
+      }
+    }
+    for (const std::size_t relay : relays) crash_node(relay);
     if (needs_restart || random_.draw_bernoulli(2.0 / 3)) crash_node(node);
     edit_config();
+    for (const std::size_t relay : relays) restart_node(relay, true);
     if (crashes_.contains(node)) restart_node(node);
   }
 

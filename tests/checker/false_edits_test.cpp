@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "lab/checker/exchange_monitor.hpp"
+#include "lab/checker/wire_observation.hpp"
 #include "lab/model/declared_limits.hpp"
 #include "lab/simulator/simulator.hpp"
 #include "tests/lab_model/test_scenario.hpp"
@@ -80,6 +82,43 @@ TEST(FalseEdits, ExcuseNoNodeAfterTheCorrection) {
   const std::vector<ScenarioTime> times = list_first_false_bounds(-490);
   EXPECT_THAT(times, testing::Each(testing::AllOf(testing::Ge(41s), testing::Lt(55s))));
   EXPECT_LT(times[kGrandmasterNode], 41100ms);
+}
+
+/// Drops the denials and link-only replies for its node.
+class TimelessAnswerFilter : public NodeProcess {
+ public:
+  using NodeProcess::NodeProcess;
+
+  void handle_packet(Instant now, const IncomingPacket& packet) override {
+    if (!is_timeless_answer(packet.payload)) NodeProcess::handle_packet(now, packet);
+  }
+};
+
+TEST(FalseEdits, ExcuseNoClientThatIgnoresTheCorrectionOfAParentWithoutTime) {
+  const Scenario scenario = make_scenario(-490, R"(
+    { at_s = 39, action = "crash", nodes = ["gm", "first", "second"], duration_s = 3, power_cycle = true },
+    { at_s = 39, action = "reference_loss", nodes = ["gm"] })");
+  const auto create_process = [](NodeIndex /*node*/, const NodeConfig& config,
+                                 const NodeStartup& startup, NodeOutput& output) {
+    return std::make_unique<TimelessAnswerFilter>(config, startup, output);
+  };
+  EXPECT_EQ(simulate_scenario(scenario).get_promise(Promise::kBound).violation_count, 0);
+  EXPECT_GT(simulate_scenario(scenario, {.process_factory = create_process})
+                .get_promise(Promise::kBound)
+                .violation_count,
+            0);
+}
+
+TEST(FalseEdits, ExcuseBeginsInTheSecondOfTheSampleBeforeAnExchange) {
+  const Scenario scenario = make_scenario(-490);
+  const NodeIndex radio = scenario.nodes.size() - 1;
+  ExchangeMonitor monitor(scenario, radio);
+  FailureLog failure_log(scenario, radio);
+  monitor.observe_sample(4960ms, {}, failure_log);
+  monitor.observe_exchanges(scenario.nodes[radio].parents.front().node, 1);
+  monitor.observe_sample(5040ms, {}, failure_log);
+  EXPECT_EQ(monitor.get_exchange_seconds().front().exchanges, SpanSet(Span(4s, 6s)));
+  EXPECT_EQ(monitor.get_exchange_seconds().front().answers, SpanSet(Span(5s, 6s)));
 }
 
 TEST(FalseEdits, TrueEditExcusesNothing) {

@@ -52,6 +52,19 @@ std::vector<std::uint8_t> encode_payload(const Message& message) {
   return {encoded.begin(), encoded.end()};
 }
 
+TEST(WireObservation, CountsALinkOnlyReplyAndADenialOfSynctreeAsTimelessAnswers) {
+  Message message{.type = MessageType::kSignaling,
+                  .negotiations = {{.action = NegotiationAction::kGrant, .duration_s = 0}}};
+  EXPECT_FALSE(is_timeless_answer(encode_payload(message)));
+  message.session = SessionTlv{};
+  EXPECT_TRUE(is_timeless_answer(encode_payload(message)));
+  message.negotiations.front().duration_s = 60;
+  EXPECT_FALSE(is_timeless_answer(encode_payload(message)));
+  EXPECT_TRUE(
+      is_timeless_answer(encode_payload({.type = MessageType::kDelayResp, .link = LinkStatus{}})));
+  EXPECT_FALSE(is_timeless_answer(encode_payload({.type = MessageType::kDelayResp})));
+}
+
 std::vector<std::uint8_t> encode_signaling(NegotiationAction action, bool is_link_only) {
   return encode_payload({.type = MessageType::kSignaling,
                          .negotiations = {{.action = action, .duration_s = 60}},
