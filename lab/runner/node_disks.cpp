@@ -22,6 +22,10 @@ const char* get_file_name(NodeFile file) {
   return file == NodeFile::kState ? kStateFileName : kClockPageName;
 }
 
+bool is_on_disk(const std::filesystem::path& path) {
+  return path.filename().string().starts_with(kStateFileName);
+}
+
 }  // namespace
 
 NodeDisks::NodeDisks(const RunDirectory& directory, std::span<const Transition> transitions)
@@ -45,7 +49,7 @@ void NodeDisks::remove_volatile_files(NodeIndex node) const {
   for (const auto& entry :
        std::filesystem::directory_iterator(directory_.get_node_directory(node))) {
     const std::filesystem::path name = entry.path().filename();
-    if (name != kConfigFileName && name != kPeerConfigFileName && name != kDiskDirectoryName &&
+    if (name != kConfigFileName && name != kPeerConfigFileName && !is_on_disk(name) &&
         name != kBackupDirectoryName) {
       remove_all(entry.path());
     }
@@ -61,8 +65,9 @@ void NodeDisks::remove_volatile_files(NodeIndex node) const {
 void NodeDisks::prepare_disk(NodeIndex node, DiskState disk) const {
   if (disk == DiskState::kKept) return;
   const std::filesystem::path path = directory_.get_node_directory(node);
-  remove_all(path / kDiskDirectoryName);
-  create_directory(path / kDiskDirectoryName);
+  for (const auto& entry : std::filesystem::directory_iterator(path)) {
+    if (is_on_disk(entry.path())) remove_all(entry.path());
+  }
   if (disk == DiskState::kCorrupt) write_file(path / kStateFileName, "{\"version\": \xFF\xFE");
   if (disk == DiskState::kStale && exists(path / kSnapshotName)) {
     copy_file(path / kSnapshotName, path / kStateFileName);

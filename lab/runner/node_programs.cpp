@@ -85,7 +85,7 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
             scenario.nodes[node].name));
       }
       config_path = directory.get_node_directory(node) / kConfigFileName;
-      std::filesystem::create_directories(config_path.parent_path() / kDiskDirectoryName);
+      std::filesystem::create_directory(config_path.parent_path());
       write_file(config_path,
                  format_daemon_config(scenario, node, addresses, peers, poll_interval));
     }

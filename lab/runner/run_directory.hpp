@@ -10,13 +10,13 @@
 
 namespace synctree::lab {
 
-/// Files in the directory of a node. Only the configurations and the disk survive a power cycle.
+/// Files in the directory of a node. Its disk holds those whose names start with `kStateFileName`.
+/// Only these and the configurations survive a power cycle.
 inline constexpr const char* kConfigFileName = "synctreed.toml";
 inline constexpr const char* kPeerConfigFileName = "peer.conf";
-inline constexpr const char* kDiskDirectoryName = "disk";
 inline constexpr const char* kClockPageName = "clock";
 inline constexpr const char* kControlSocketName = "control";
-inline constexpr const char* kStateFileName = "disk/state";
+inline constexpr const char* kStateFileName = "state";
 
 /// A cleanup process removes the directory once this object is destroyed, or its process is killed,
 /// and every child process that was started meanwhile has exited.

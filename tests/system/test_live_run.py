@@ -146,13 +146,13 @@ def test_power_cycle_keeps_only_the_configuration_and_the_disk(network, tmp_path
     run = LiveRun(network, tmp_path, event=[make_event(4, "crash", "gm-a", power_cycle=True)])
     directory = run.run_directory / "gm-a"
     wait_until(lambda: list(directory.glob("clock.*")), "the daemon has files beside its page")
-    for name in ("unknown", "disk/unknown"):
+    for name in ("unknown", "state.unknown"):
         (directory / name).touch()
     wait_until(
-        lambda: {path.name for path in directory.iterdir()} == {"synctreed.toml", "disk"},
+        lambda: {path.stem for path in directory.iterdir()} == {"synctreed", "state"},
         "the power cycle removes the other files",
     )
-    assert (directory / "disk/unknown").exists()
+    assert (directory / "state.unknown").exists()
 
 
 def test_unscheduled_exit_of_a_node_is_reported(network, tmp_path):
