@@ -1,0 +1,17 @@
+# A repaired grandmaster's step stayed covered for an hour
+
+A radio with a plain crystal saw gm-a step by 7 µs, 8 s after its start. gm-a was stopped, repaired and started. When gm-b failed later, the radio held
+over with a bound of 7 µs, although gm-a was right and `usable`. 0.7.0 locked. Both results repeat in `simulate` on three seeds.
+
+The first guess was the rewrite of the source's states. A print of the detector showed otherwise: the step was 6,907 ns and the checkpoint's radius 8,281 ns, so the
+source was not refused, and rule 9 covered the step. The likely reason why 0.7.0 passes is its later first lock (1.3 s against 0.7 s), with a narrower rate. That was not confirmed.
+A refusal has evidence that ends it. A covered step had none but a second measured step, and a repair during a restart empties no set, so nothing measured one.
+
+| Option | Result |
+|---|---|
+| Delay the first lock again | Only moves the size at which the step is refused |
+| Measure a step at each new oscillator epoch | After 22 s, a crystal's checkpoint is 7 µs wide, so the measurement says nothing |
+| End the cover when another grandmaster's source agrees with the set and excludes the time without the step | Chosen. Two grandmasters that agree are what rule 5 needs for an adoption |
+
+A source of the same grandmaster is no evidence: it can inherit the step without having measured it. With one grandmaster, the cover still lasts an hour.
+`scenarios/broken-limits/step-repaired-during-restart.toml` fails without the change.
