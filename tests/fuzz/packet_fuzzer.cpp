@@ -34,7 +34,7 @@ void fuzz_packet(std::span<const std::uint8_t> payload) {
 
   const NodeConfig config;
   const Bytes response =
-      answer_management_request(payload, {config}, [](const PortSubscription&) { return true; });
+      answer_management_request(payload, {config}, [](const Subscription&) { return true; });
   Message decoded_response;
   if (!response.empty() && !decode_message(response, decoded_response)) std::abort();
 }

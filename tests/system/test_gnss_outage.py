@@ -68,7 +68,10 @@ def test_relay_locks_to_a_healthy_holdover(network, grandmaster):
 
 def test_synctreectl_shows_a_stored_calibration_as_keys_to_declare(grandmaster, radio):
     radio.config["parent"][0].update(
-        min_round_trip_ns=100, max_asymmetry_change_ns=1, max_round_trip_change_ns=0, delay_asymmetry_ns=5
+        min_round_trip_ns=100,
+        max_asymmetry_change_ns=1,
+        max_round_trip_change_ns=0,
+        delay_asymmetry_ns=5,
     )
     grandmaster.start()
     radio.start().wait_for_exchanges()
