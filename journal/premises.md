@@ -88,6 +88,7 @@ It was not traced. 0.7.0 restarted its clients' sets at such a loss, which proba
 | It did not test edit times | Two lost disks around one edit were too rare | In a quarter of the edits, all relays lose their disks |
 | With real daemons in a ring, two lost disks gave the radio 256 s without an edit | A relay without files heard a parent's premises before that parent had learned an old edit time. It took the rise for an edit, and counted a revocation. `none` missed this, because no configuration had an edit time. With old times, 300 of 300 schedules revoked | An edit time from a source that the node has not used is only passed down. Schedules start with old edit times: 0 of 300 |
 | Seed 7311, index 151: 31 µs at a bound of 5 µs | A relay without files and without time reloaded a correction, and dated it 1 ms after its previous edit. The radio had seen a later time. The needless revocation above had hidden this | Without time, a revocation takes at least the configured time |
+| Seed 9001, index 955: a radio refused a correction and kept 256 s | A relay returned to a snapshot and added the unknown shift of 256 s again, which repeated a sum that the radio had seen | That increment has a random part in each process |
 
 The indices of the earlier tables belong to the generator before these changes.
 
@@ -97,6 +98,17 @@ The indices of the earlier tables belong to the generator before these changes.
 | Link-only replies revoke nothing | 200, earlier generator | 3 |
 | A later time revokes nothing; times are not merged; a configured time is ignored at a start | 150 each | 1 each, and 2 or 3 late locks. None in 200 of the earlier generator |
 | Denials revoke nothing; counts revoke nothing; digests revoke nothing | 150 each, dated | 0, because link-only replies and times carry the same edits |
+| Counts revoke nothing; digests revoke nothing | 200 each, undated | 3 and 9, against 3 without a mutant |
+
+| `sweep --lifecycle` (`simulate`) | Unsafe; late locks |
+|---|---|
+| `dated --count 4000 --seed 9001`, before the last fix | 0; 1 |
+| `dated --count 1200 --seed 6021` | 0; 0 |
+| `none --count 500 --seed 55` | 0; 0, and no revocation |
+| `undated --count 200 --seed 78`, with only the first fix of the product | 3; 1 |
+
+Two of the undated failures are undetectable. In index 134, which also fails with edit times, a relay keeps a false bound for 10.3 s after packets
+contradict a limit that is still declared; the checker allows 10 s. Its other parent gave no time until then. 0.7.0 passes it. It is open.
 
 These held with real daemons: a correction in a ring with lost disks and edit times that were 30 s early, 20 s late or a day late; four mixed
 chains with 0.7.0; upgrade, rollback and upgrade; 150 times SIGKILL; a deleted or truncated page file; a full tmpfs. Their costs:

@@ -40,6 +40,10 @@ void EditLog::merge_times(const Premises& parent) {
 void EditLog::add_shift(double shift_ns) {
   record_.shift_sum += static_cast<std::uint32_t>(
       std::ceil(std::min(shift_ns, kMaxDeclarationErrorNs) / kShiftUnitNs));
+  // After a snapshot, the same increment would repeat a sum that the clients have seen, which
+  // means no shift. The sum of two such increments stays below the modulus.
+  constexpr std::uint32_t kRandomShiftRange = 1U << 27U;
+  if (shift_ns >= kMaxDeclarationErrorNs) record_.shift_sum += process_id_ % kRandomShiftRange;
 }
 
 void EditLog::add_revocation(RevocationOrigin origin) {

@@ -109,6 +109,7 @@ def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchan
         "restored-checkpoint-repeats-count",
         "correction-follows-presumed-revocation",
         "false-edit-against-other-grandmaster",
+        "snapshot-repeats-shift",
     ],
 )
 def test_every_promise_holds_after_a_false_limit_is_corrected(name, tmp_path):
