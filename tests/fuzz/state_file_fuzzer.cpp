@@ -15,6 +15,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     return 0;
   }
   if (!(std::abs(state.frequency_ppb) <= kMaxOffsetPpb)) std::abort();
+  // These describe the file that was read, and a save creates another.
+  state.is_copy = state.has_current_measurements = false;
   if (synctree::parse_state_file(format_state_file(state), kMaxOffsetPpb) != state) std::abort();
   return 0;
 }
