@@ -82,3 +82,34 @@ the lower one's checkpoint takes a 1 ms wide set of its stepped parent, and it l
 
 - In `faults/blackout-ring-and-microwave`, the slowest restart takes 18 s (0.7.0: 28 to 39 s). By reading, 15 s of it is the majority timeout of a relay whose other parents are its descendants.
 - Surveys do not survive the loss of the state file, and no raw samples survive a restart.
+
+## Independent test
+
+| `early_service` against 0.7.0's check | Result |
+|---|---|
+| A live relay that sends a standard timestamp in a link-only Follow_Up | Caught at all four relays |
+| Data in correctionField or messageTypeSpecific | Was permitted; now caught |
+| A converted time in place of a raw timestamp | Still permitted. `LinkOnlyTest.PacketsAreTheSameWhateverTimeTheRelayHolds` catches that mutant |
+| The premises' edit times | Still permitted. They date a past edit, and belong to no timestamp |
+
+These held:
+
+- `run`: a relay restarted in holdover gave no Announce and no standard timestamp to ptp4l, ptpd or 0.7.0, each at the address of a killed
+  link-only client; also with `steer_phc`, and (not ptpd) with permissive authentication.
+- `run`: steered-ladder with PHC resets, a limit edit, a pause, restarts and a power cycle of link-only relays.
+- `simulate`: those faults on declared and surveyed links, silent steps of 300 ns to 1 ms and of 40 ppb, and full relays in a cold start.
+  A silent step of 2,000 ppb before the lock breaks `frequency` with 3 of 16 seeds; on 0.7.0, with 10.
+
+The log of schedule 1612 showed [an endless revocation](bugs/revocation-circles-in-mesh.md), which the ring's test could not show.
+`relays-outvote-own-grandmaster` had [its own cause](bugs/one-branch-wins-in-outage.md).
+
+| Scenario, with other seeds | 0.7.0 | Now | Worse? |
+|---|---|---|---|
+| `failover-in-small-disagreement`: failing seeds | 29 of 200 | 28 of 200 | No. The first 40 alone gave 5 and 13 |
+| `sweep-3-2221` | 2 of 12 | 0 of 12 | No |
+| `surveys-behind-loaded-switches`: `relock` in 8 seeds; `availability` | 25; 8 | 26; 9 | No |
+| `late-step-detection-in-burst`: seeds of 16 with `frequency`; `relock`; `bound` | 8; 5; 1 | 11; 1; 0 | Not shown |
+| Schedule 1612: seeds with a false bound | 3 of 64 | 11 of 80 | Probably. Ending the revocations did not change it |
+| Surveyed chain with kernel timestamps | | | [Yes](bugs/faster-survey-unlocks-kernel-chain.md) |
+
+`EndIsNotTakenForANewFault`, `QueueAfterABreakIsNoStep` and `KnownFailureLoadedSurveyedHop...` were not compared with 0.7.0.
