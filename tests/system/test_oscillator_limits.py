@@ -10,10 +10,11 @@ MAX_DRIFT_PPB_PER_S = 0.5
 RAMP_START_S = 100
 RAMP_DURATION_S = 60
 RECOVERY_DURATION_S = 100
+MAX_ADOPTION_DURATION_S = 16  # Two grandmasters must agree for a horizon of 15 s.
 
 
 def simulate_ramp(
-    directory, drift_factor, grandmaster_count=2, partitioned=False, expected_status=0
+    directory, drift_factor, grandmaster_count=2, partitioned=False, expected_status=0, seed=1
 ):
     """The steepest temperature slope that a radio can draw gives `drift_factor` times the limit."""
     ramp = {"at_s": RAMP_START_S, "duration_s": RAMP_DURATION_S, "nodes": ["radio-*"]}
@@ -27,6 +28,7 @@ def simulate_ramp(
         "extends": SCENARIO_DIRECTORY / "metro.toml",
         "duration_s": RAMP_START_S + RAMP_DURATION_S + RECOVERY_DURATION_S,
         "warmup_s": 90,
+        "seed": seed,
         "node": [
             *(
                 {"name": name, "role": "grandmaster", "oscillator": "reference-a"}
@@ -75,13 +77,22 @@ def test_excess_drift_in_holdover_breaks_the_bound_and_names_the_limit(tmp_path)
     assert broken_keys == ["oscillator.heated.declared.max_drift_ppb_per_s"]
 
 
-def test_two_grandmasters_restore_the_lock_after_excess_drift(tmp_path):
-    report = simulate_ramp(tmp_path, 10, expected_status=None)
-    assert report["violations"]["monotonic"] == report["violations"]["slew"] == 0
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_two_grandmasters_restore_the_lock_after_excess_drift(tmp_path, seed):
+    """A set can empty long after the ramp, so the time to lock counts from the loss of lock."""
+    report = simulate_ramp(tmp_path, 10, expected_status=None, seed=seed)
+    violations = report["violations"]
+    assert violations["monotonic"] == violations["slew"] == violations["accuracy"] == 0
     rows = read_final_rows(tmp_path)
-    assert {row.state for row in rows} == {"locked"}
-    assert report["violations"]["accuracy"] == 0
     assert all(map(is_within_bound, rows))
+    last_lock_times_s = {}
+    for row in read_trace(tmp_path):
+        if row.state == "locked":
+            last_lock_times_s[row.node] = row.time_s
+        elif row.time_s >= rows[0].time_s:
+            assert last_lock_times_s[row.node] < rows[0].time_s, "lock is lost again"
+            assert row.time_s - last_lock_times_s[row.node] < MAX_ADOPTION_DURATION_S
+    assert len({row.node for row in rows if row.state != "locked"}) <= 1
 
 
 def test_only_grandmaster_is_disputed_with_a_true_bound_after_excess_drift(tmp_path):
