@@ -43,3 +43,40 @@ at the holdover's value, on the old route or on a new one.
 
 None of 100 such cases gave a false bound on a changeable route. The cost is the crystal: its set grows by 2 µs between two good packets, and the
 packets then fit a reroute. A larger tolerance would keep that lock, and allow a false bound of the same size.
+
+## Independent test
+
+`simulate`, one radio, six kinds of jitter and four oscillators, 200 random schedules a row.
+
+| Schedules | False bounds | Remark |
+|---|---|---|
+| No key, up to 12 reroutes of 2.6 to 9 µs, some hidden by load, partitions or restarts | 0 | |
+| The same, flapping every 0.3 to 14 s | 0 | |
+| No key, reroutes of 0.3 to 2 µs | 1, by 161 ns | Below the tolerance, a stated limit |
+| No key, reroutes of 100 to 400 ns in one sense | 32, by up to 1,365 ns | The same limit. It adds up: 18 reroutes of 60 ns give 723 ns on a quiet link, as in 0.7.0 |
+| Stable route, with restarts, power cycles, pauses, load and PHC resets | 0 | |
+| A receiver spoofed 1 to 60 s before the outage | 12; 0.7.0 has 22 | All are pulls of 100 ppb. No step gave one |
+
+One-way queues of 0.5 to 50 µs on a proven link, 120 schedules: the worst error is 985 ns, and each is within 20 ns of 0.7.0's.
+Longer routes that return on a surveyed link, 600 schedules: one read had a false bound, 0.1 s after a return and before its refutation.
+
+`run`: four radios calibrated under 0.7.0, lost GNSS, and restarted as this release, three of them with the key added. Two more ran only this release.
+After kills, two power cycles, a restart of the relay and a pause, each locked within 4.5 s. The worst error was 670 ns, with no violation.
+
+### Could a sound node lock?
+
+Two worlds give the same packets if one has a reroute of (-d, +d) where the other has none, and its clock is d further off.
+So without the key, the bound after a gap is at least the phase that the oscillator could have gained in it.
+
+| Case | Answer |
+|---|---|
+| A power cycle or PHC reset in an outage | No. The phase is free, so d can be as large as a one-way delay. 0.7.0 locked in both worlds |
+| The receiver returns after that | Yes, and it now does: [the first lock waited in vain](bugs/first-lock-waits-for-wide-links.md) |
+| A TCXO, a 60 s partition and a budget of 2 µs | Marginally, and [it does not](bugs/partition-on-changeable-route.md) |
+| A queue that stands in both directions, or a floor 3 µs too low | No. The queue can move to the shortened direction at the reroute. The two lock checks that were dropped for this now run on a stable route |
+| Steady jitter of microseconds, and a drift limit of 5 ppb/s or more | Not shown either way. The oracle says yes, but it needs no survey margin and allows no reroute between good packets. This is the relock miss of `route-within-scatter` and `shorter-route-matches-briefly`, which 0.7.0 did not have |
+
+The oracle's new asymmetry after a gap is therefore a correction. It keeps the oscillator's limits across the gap, and still reports the misses of the third and last rows.
+It ignores that assumption 8 excludes reroutes below the tolerance, so it can excuse a miss that is within 2 µs of the budget.
+
+`run`, eight crystals with gamma(2, 1,500 ns) jitter that restart in an outage: all lock with the key, none without it, and one in 0.7.0.

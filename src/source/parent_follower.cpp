@@ -26,6 +26,16 @@ SourceTrust get_source_trust(const Candidate& active, const TimeState& state, bo
              : SourceTrust::kUnchecked;
 }
 
+/// Returns whether each candidate has voted, over a link that exceeds `phase_budget_ns` even
+/// without queueing. No later vote can then be within the budget.
+bool are_all_votes_over_budget(const CandidateList& candidates, double phase_budget_ns) {
+  return std::ranges::all_of(candidates, [&](const Candidate* candidate) {
+    if (!candidate->is_available() || !candidate->get_bound().is_truechimer()) return false;
+    const LinkBound& link = candidate->get_bound().get_link().value();
+    return link.get_floor_ns() + link.compute_margin_ns() > 2 * phase_budget_ns;
+  });
+}
+
 }  // namespace
 
 ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
@@ -244,7 +254,8 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
   describe_time(result, reference_->compute_estimate(now.oscillator), state);
   // The parents have a horizon to outvote a spoofed receiver.
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_) &&
-      reference_->get_healthy_duration(now.monotonic) < kHorizon) {
+      reference_->get_healthy_duration(now.monotonic) < kHorizon &&
+      !are_all_votes_over_budget(candidates_, config_.phase_budget_ns)) {
     state.target.time.reset();
   }
   lease_ = {};

@@ -119,7 +119,42 @@ TEST(AssistanceTest, EarlierRouteReturnsDuringTheOutage) {
   EXPECT_TRUE(run.get_status("site", 330).parents.at(0).asymmetry_ns.value().contains(-9500));
   // The node's own holdover calibrates the earlier route again.
   EXPECT_EQ(run.get_status("radio", 490).clock.state, ClockState::kLocked);
-  EXPECT_LT(run.get_status("radio", 490).clock.bound_ns, 2500);
+  EXPECT_EQ(run.get_status("radio", 490).clock.grandmaster, run.get_status("gm", 1).identity);
+  EXPECT_LT(run.get_status("radio", 490).clock.bound_ns, 1500);
+}
+
+ObservedRun simulate_start(const std::string& declared, const std::string& events = "") {
+  return ObservedRun{fmt::format(R"(
+duration_s = 20
+node = [
+  {{ name = "gm", role = "grandmaster", oscillator = "rubidium" }},
+  {{ name = "site", role = "relay", oscillator = "tcxo", link = "leased", parents = ["gm"], gnss_error_ns = 100 }},
+]
+event = [{}]
+link.leased = {{ floor_ns = 50000, declared = {{ max_asymmetry_change_ns = 20, {} }} }})",
+                                 events, declared)};
+}
+
+TEST(AssistanceTest, FirstLockDoesNotWaitForALinkThatCannotBeWithinTheBudget) {
+  const ObservedRun run = simulate_start("min_round_trip_ns = 99950");
+  EXPECT_EQ(run.get_status("site", 6).clock.state, ClockState::kLocked);
+  run.expect_no_violation();
+}
+
+TEST(AssistanceTest, FirstLockWaitsForALinkThatMayStillBeWithinTheBudget) {
+  for (const char* declared :
+       {"floor_window_s = 60", "floor_window_s = 60, max_asymmetry_ns = 30"}) {
+    const ObservedRun run = simulate_start(declared);
+    EXPECT_EQ(run.get_status("site", 13).clock.state, ClockState::kFreeRunning) << declared;
+    EXPECT_EQ(run.get_status("site", 17).clock.state, ClockState::kLocked) << declared;
+  }
+}
+
+TEST(AssistanceTest, WideLinkPreventsAFirstLockToASpoofedReference) {
+  const ObservedRun run = simulate_start(
+      "min_round_trip_ns = 99950",
+      R"({ at_s = 0, action = "phase_step", nodes = ["site"], gnss = true, step_ns = 70000 })");
+  EXPECT_EQ(run.get_status("site", 19).clock.state, ClockState::kFreeRunning);
 }
 
 TEST(AssistanceTest, SpoofedReferenceIsAFalseticker) {

@@ -180,9 +180,25 @@ TEST(RouteChangeTest, BoundHoldsIfALoadHidesAReroute) {
         scenario.add_route(205, 500, -shortening_ns, shortening_ns + change_ns);
         const ObservedRun run = scenario.simulate();
         ASSERT_TRUE(get_asymmetry_ns(run, 114));
+        if (shortening_ns > 800) {
+          EXPECT_FALSE(get_asymmetry_ns(run, 395));
+        }
         EXPECT_GT(get_min_slack_ns(run), 0);
       }
     }
+  }
+}
+
+TEST(RouteChangeTest, BoundHoldsIfALoadOnALockedJitteryLinkHidesAShorterRoute) {
+  for (int seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    RouteScenario scenario{.floor = kFloorWithSlack, .jitter = kLoadedSwitches, .seed = seed};
+    scenario.add_event(110, "reference_loss");
+    scenario.add_load(170, 260);
+    scenario.add_route(233, 500, -8000, 7400);
+    const ObservedRun run = scenario.simulate();
+    ASSERT_EQ(run.get_status("radio", 169).clock.state, ClockState::kLocked);
+    EXPECT_GT(get_min_slack_ns(run), 0);
   }
 }
 
@@ -223,6 +239,28 @@ TEST(RouteChangeTest, BoundHoldsIfTheEndOfAStandingQueueHidesALongerRoute) {
   EXPECT_GT(get_min_slack_ns(run), 0);
 }
 
+TEST(RouteChangeTest, StableRouteStaysLockedInAStandingQueueThatPrecedesTheOutage) {
+  RouteScenario scenario{.floor = kStableRoute, .oscillator = "crystal"};
+  scenario.add_route(100, 250, 3000, 3000);
+  scenario.add_event(200, "reference_loss");
+  const ObservedRun run = scenario.simulate();
+  for (const int time_s : {245, 253, 395})
+    EXPECT_EQ(run.get_status("radio", time_s).clock.state, ClockState::kLocked) << time_s;
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
+TEST(RouteChangeTest, StableRouteLocksWithinALargeDeclaredChangeOfItsRoundTrip) {
+  RouteScenario scenario{.floor = "min_round_trip_ns = 99700, max_round_trip_change_ns = 3000",
+                         .oscillator = "crystal"};
+  scenario.add_event(110, "reference_loss", "duration_s = 120,");
+  scenario.add_load(115, 205);
+  scenario.add_route(205, 500, 1500, 1500);
+  scenario.add_event(310, "reference_loss");
+  const ObservedRun run = scenario.simulate();
+  EXPECT_EQ(run.get_status("radio", 395).clock.state, ClockState::kLocked);
+  EXPECT_GT(get_min_slack_ns(run), 0);
+}
+
 TEST(RouteChangeTest, KnownFailureLoadedSurveyedHopHasNoLockInAnOutage) {
   RouteScenario scenario{.floor = "floor_window_s = 100, max_round_trip_change_ns = 500",
                          .jitter = kLoadedSwitches,
@@ -248,7 +286,12 @@ TEST(RouteChangeTest, BoundHoldsIfARestartOnAJitteryLinkHidesAReroute) {
       scenario.add_event(200, "reference_loss");
       scenario.add_event(204, "crash", "duration_s = 0.5,");
       scenario.add_route(204.2, 500, -8000, seed % 4 < 2 ? 8300 : 7700);
-      EXPECT_GT(get_min_slack_ns(scenario.simulate()), 0) << jitter << seed;
+      const ObservedRun run = scenario.simulate();
+      // A crystal can lose its lock on these links within 3 s of the outage.
+      if (scenario.oscillator == "tcxo") {
+        ASSERT_EQ(run.get_status("radio", 203).clock.state, ClockState::kLocked) << jitter << seed;
+      }
+      EXPECT_GT(get_min_slack_ns(run), 0) << jitter << seed;
     }
   }
 }
