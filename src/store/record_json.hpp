@@ -27,6 +27,30 @@ struct nlohmann::adl_serializer<std::chrono::time_point<Clock, synctree::Duratio
 
 namespace synctree {
 
+/// Throws if `input` has a real number where `Value` has an integer. The library would cast it,
+/// which is undefined outside the integer's range. A record checks its own members.
+template <typename Value>
+void check_integers(const nlohmann::json& input) {
+  if constexpr (requires { typename Value::mapped_type; }) {
+    for (const nlohmann::json& element : input)
+      check_integers<typename Value::mapped_type>(element);
+  } else if constexpr (requires(Value value) { value.has_value(); }) {
+    check_integers<typename Value::value_type>(input);
+  } else if constexpr (std::ranges::range<Value> && !std::is_same_v<Value, std::string>) {
+    for (const nlohmann::json& element : input) check_integers<typename Value::value_type>(element);
+  } else if constexpr (std::is_integral_v<Value> || std::is_enum_v<Value> ||
+                       requires { typename Value::rep; }) {
+    if (input.is_number_float())
+      throw nlohmann::json::type_error::create(302, input.dump() + " must be an integer", &input);
+  }
+}
+
+template <typename Value>
+Value read_field(const nlohmann::json& input) {
+  check_integers<Value>(input);
+  return input.get<Value>();
+}
+
 void to_json(nlohmann::json& output, const Record auto& record) {
   visit_fields(record, [&](const char* name, const auto& field) { output[name] = field; });
 }
@@ -35,7 +59,10 @@ void to_json(nlohmann::json& output, const Record auto& record) {
 void from_json(const nlohmann::json& input, Record auto& record) {
   const auto& object = input.get_ref<const nlohmann::json::object_t&>();
   visit_fields(record, [&](const char* name, auto& field) {
-    if (const auto entry = object.find(name); entry != object.end()) entry->second.get_to(field);
+    const auto entry = object.find(name);
+    if (entry == object.end()) return;
+    check_integers<std::remove_cvref_t<decltype(field)>>(entry->second);
+    entry->second.get_to(field);
   });
 }
 

@@ -91,7 +91,8 @@ void migrate_evidence(nlohmann::json& json) {
     source.erase("limit_summary");
     if (count.is_null()) continue;
     source["premises"] = ParentPremises::from_first(layout::version_1::make_premises(
-        count, summary.at("digest"), summary.at("process_id"), summary.at("lacks_record") != true));
+        read_field<std::uint8_t>(count), read_field<std::uint32_t>(summary.at("digest")),
+        read_field<std::uint16_t>(summary.at("process_id")), summary.at("lacks_record") != true));
   }
   json["edits"] = kReleasedEditRecord;
 }
@@ -107,7 +108,7 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
     routes.push_back({parse_survey(route),
                       {read_number<double>(route, "min_downstream_delay_ns", range_ns),
                        read_number<double>(route, "min_upstream_delay_ns", range_ns)},
-                      route.value("source_keys", SourceKeys{}),
+                      read_field<SourceKeys>(route.value("source_keys", nlohmann::json::array())),
                       route.value("queueing_ns", 0.0)});
     if (routes.back().compute_asymmetry_ns().get_width() < -1)
       throw InputError("the delays of a calibration must add up to at most its floor_ns");
