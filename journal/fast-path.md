@@ -120,3 +120,43 @@ that fit the ring, it kept about 40% of its replies. Each poll now reads the rin
 Merging the two by timestamp would give UDP's exact order, but needs partly consumed batches. Revoking the permit at an oversized
 request would miss fragments and IP options. The opposite starvation needs a client on the socket while copies reach the ring, but
 both have the same permit.
+
+## Capacity with the reply template
+
+`run`: 0.7.0 and cef7be5f alternately, three times each, on a 32-vCPU EPYC machine. The vCPUs waited 3, 1 and 28 s for their host in
+the new runs, and 0.2 s at most in the old. Every search ended, and no trial had an invalid reply.
+
+Each search is `taskset -c CPUS ./run bench capacity MEASUREMENT --search KEY --duration-s 3`. The six one-core searches ran side by side, and four workers
+then ran alone. 0.7.0 has no `--search`, so its binaries ran under the present `bench/capacity/run`, through `SYNCTREE_BUILD_DIRECTORY`, two searches at a time.
+
+| Search | Measurement and key | CPUs | Clients | Median | 0.7.0 |
+|---|---|---|---|---|---|
+| Native | `defaults`, `synctree_clients_at_default_cpu_limit` | 0-4 | 7,875; 7,750; 7,625 | 7,750 | 5,500; 5,625; 5,250 |
+| Standard | `defaults`, `standard_clients_at_default_cpu_limit` | 5-9 | 3,937; 3,562; 3,562 | 3,562 | 2,750; 2,437; 2,437 |
+| chronyd | `peers`, `chronyd_clients` | 10-14 | 5,156; 4,781; 3,656 | 4,781 | |
+| ptp4l | `peers`, `ptp4l_clients_without_latency_limit` | 15-18 | 2,062; 1,781; 1,531 | 1,781 | |
+| chronyd, split | `split`, `split_chronyd_clients` | 19-24 | 4,312; 3,468; 3,281 | 3,468 | |
+| Native, split | `split`, `split_clients` | 25-31 | 5,875; 6,875; 6,750 | 6,750 | |
+| Four workers | As native, with `--cores=4` | 0-31 | 31,500; 31,000; 29,500 | 31,000 | |
+
+| Ratio | Each run | Of the medians | Required |
+|---|---|---|---|
+| Native over chronyd, split | 1.36; 1.98; 2.06 | 1.95 | 2.0, missed |
+| Native over chronyd, plain veth | 1.53; 1.62; 2.09 | 1.62 | 1.7, missed |
+| Standard over ptp4l | 1.91; 2.00; 2.33 | 2.00 | 1.8 |
+| Four workers over one | 4.00; 4.00; 3.87 | 4.00 | 3.3 |
+
+| µs of an exchange in the last trial that passed | Run 1 | 2 | 3 |
+|---|---|---|---|
+| Native (its share of the core) | 5.9 (74%) | 5.6 (69%) | 6.7 (82%) |
+| Native, 0.7.0 | 8.9 | 8.7 | 8.4 |
+| chronyd | 11.8 | 11.7 | 16.7 |
+| Native, split | 7.2 (67%) | 6.8 (75%) | 7.7 (83%) |
+| chronyd, split | 13.6 | 14.6 | 18.9 |
+| Four workers | 6.5 | 6.5 | 6.2 |
+
+- An exchange costs 1.9 to 2.5 times less than chronyd's, but the relay's searches ended at 67 to 83% of the core, and chronyd's at 81 to 99%.
+- Every native search failed its first trial, of 8,000 clients, which caps its result. On plain veth not all clients were granted, at 6.6 to 8.2 µs an exchange. The cost
+  then fell in later trials, so searches in turn may give more. That was not measured.
+- For the same reason, 4.0 may overstate the scaling: only the one-worker search shared the machine. Four workers failed 32,000 by latency alone in two runs.
+- In 7 of ptp4l's failed trials it used no CPU time, as low as 1,750 clients. The cause is not traced; in the trials that passed last it used 87 to 94% of its core.
