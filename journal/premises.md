@@ -124,5 +124,6 @@ It needs a second stored set for each source, and helps no client, because a rel
 
 **Broken limits, seed 90777, index 391.** It has no `bound` violation now, but one of `frequency` and one of `traceability`, under a 33 ppb step in a one-way queue.
 On the same schedule and 8 seeds, 0.7.0 has those two and also violates `bound` on all 8, with or without the lost disk, and this build on none. So it is no regression.
-The generator of 0.7.0 draws another schedule for that index, with receivers on both relays. There `traceability` now fails on 6 to 8 of 8 seeds, and in 0.7.0 on none:
-a relay that loses its receiver picks the grandmaster that later steps, where 0.7.0 picked the other relay. The cause of that choice was not traced.
+The generator of 0.7.0 draws another schedule for that index, with receivers on both relays. There `traceability` failed on 6 to 8 of 8 seeds, and in 0.7.0 on none:
+a relay that loses its receiver picked its first usable parent, the grandmaster that later steps, where 0.7.0 picked the other relay. That grandmaster was healthy then,
+and a step of 33 ppb for 14 s does not show in a bound of 2 µs. Later builds pick the other relay again, and pass on 8 of 8 seeds.

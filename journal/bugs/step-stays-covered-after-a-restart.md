@@ -11,7 +11,17 @@ A refusal has evidence that ends it. A covered step had none but a second measur
 |---|---|
 | Delay the first lock again | Only moves the size at which the step is refused |
 | Measure a step at each new oscillator epoch | After 22 s, a crystal's checkpoint is 7 µs wide, so the measurement says nothing |
-| End the cover when another grandmaster's source agrees with the set and excludes the time without the step | Chosen. Two grandmasters that agree are what rule 5 needs for an adoption |
+| End the cover when another grandmaster's source agrees with the set and excludes the time without the step | Chosen first, and corrected below. Two grandmasters that agree are what rule 5 needs for an adoption |
 
 A source of the same grandmaster is no evidence: it can inherit the step without having measured it. With one grandmaster, the cover still lasts an hour.
 `scenarios/broken-limits/step-repaired-during-restart.toml` fails without the change.
+
+## Ending the cover was unsound
+
+A review found a false bound that the change had added. The step is an estimate, which the node's own drift can make too large. A wide set of the other grandmaster,
+as behind a one-way queue, then excludes the estimate and still contains both true time and the stepped time. With a real step of 2 µs and estimates of 2.8 to 3.7 µs,
+7 of 27 scenarios went from no `bound` violation to 82 to 1,141 (`simulate`). `sweep --broken-limits --no-operations --count 200 --seed 7741` showed no difference.
+
+The step now shrinks to the largest offset that the two sets allow, which contains the real step if the other source is true. All 7 have no violation again.
+The rest, about the sum of the two radii, stays for the hour: the median bound in the first scenario is 633 ns, against 213 ns with no cover and 6,031 ns with all of it.
+`scenarios/broken-limits/overestimated-step-and-wide-standby.toml` has the case. In 15 of the 27, the drift makes the estimate too small, and the bound is false with or without either change.

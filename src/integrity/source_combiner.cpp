@@ -37,7 +37,7 @@ void SourceCombiner::assess_sources(Instant now) {
   for (SourceBound* source : sources_) {
     if (!std::exchange(source->is_updated_, false)) continue;
     compare_with_truechimers(now.monotonic, *source);
-    discard_refuted_step(*source);
+    limit_covered_step(*source);
   }
   if (history_ && has_disagreement_) assess_disagreement(now.monotonic);
   process_source_events();
@@ -138,19 +138,20 @@ void SourceCombiner::compare_with_checkpoint(MonotonicTime now, SourceBound& sou
 }
 
 // Rule 9. A repair during a restart or an outage empties no set, so no second step cancels the
-// first.
-void SourceCombiner::discard_refuted_step(SourceBound& source) const {
-  const double step_ns = source.detector_.get_step().size_ns;
-  if (step_ns == 0 || !source.is_truechimer() || !source.is_current()) return;
-  const TimeSet& set = source.get_set().value();
-  const TimeSet unstepped_set = set.shift_time(round_to_duration(-step_ns));
-  const auto refutes_step = [&](const SourceBound* other) {
-    return other->is_truechimer() && other->is_current() &&
-           other->record_.grandmaster != source.record_.grandmaster &&
-           other->detector_.get_step().size_ns == 0 && set.overlaps(other->get_set().value()) &&
-           !unstepped_set.overlaps(other->get_set().value());
-  };
-  if (std::ranges::any_of(sources_, refutes_step)) source.detector_.restore_step({});
+// first. A wide set can refute the estimate and still allow the real step.
+void SourceCombiner::limit_covered_step(SourceBound& source) const {
+  const MeasuredStep step = source.detector_.get_step();
+  if (step.size_ns == 0 || !source.is_truechimer() || !source.is_current()) return;
+  MeasuredStep limited_step = step;
+  for (const SourceBound* other : sources_) {
+    if (!other->is_truechimer() || !other->is_current() ||
+        other->record_.grandmaster == source.record_.grandmaster ||
+        other->detector_.get_step().size_ns != 0)
+      continue;
+    const Interval offset_ns = source.get_set().value().compute_offset_ns(other->get_set().value());
+    if (offset_ns.contains(0)) limited_step.size_ns = offset_ns.clamp(limited_step.size_ns);
+  }
+  if (limited_step.size_ns != step.size_ns) source.detector_.restore_step(limited_step);
 }
 
 // Rule 3. Unlike the checkpoint, a current truechimer's set has not grown since the refusal.

@@ -83,7 +83,7 @@ class SourceCombiner {
   void process_source_events();
   void apply_majority(Instant now);
   void compare_with_checkpoint(MonotonicTime now, SourceBound& source) const;
-  void discard_refuted_step(SourceBound& source) const;
+  void limit_covered_step(SourceBound& source) const;
   void compare_with_truechimers(MonotonicTime now, SourceBound& source) const;
   void corroborate_refusals(OscillatorTime now);
   void assess_disagreement(MonotonicTime now);
