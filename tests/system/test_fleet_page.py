@@ -56,6 +56,7 @@ def test_page_is_not_healthy_while_its_data_source_hangs(browser, fleet, process
 
 
 def test_hung_prometheus_blocks_no_request_of_many_viewers(browser, fleet):
+    history_step_s = 10  # The server caches the history until the next multiple of this.
     url = open_page(browser, fleet, "Healthy")
     address, time_s = urllib.parse.urlsplit(url).hostname, int(time.time())
 
@@ -65,7 +66,9 @@ def test_hung_prometheus_blocks_no_request_of_many_viewers(browser, fleet):
 
     fleet.prometheus.send_signal(signal.SIGSTOP)
     try:
+        next_step_s = (time.time() // history_step_s + 1) * history_step_s
         wait_for_text(browser, "#warnings", "has not answered a query", 60)
+        time.sleep(max(0, next_step_s - time.time()))
         paths = [
             "/api/history",
             *(f"/api/status?time={time_s - 100 - age_s}" for age_s in range(3)),
