@@ -64,6 +64,14 @@ class SourceCombiner {
   }
 
  private:
+  /// A node assesses its sources many times a second, so a longer gap is a pause of its process.
+  static constexpr Duration kMaxAssessmentInterval = 1s;
+
+  /// Keeps in `start` the time since which `is_running` has been true, and else the latest time.
+  static void update_timer(MonotonicTime& start, MonotonicTime now, bool is_running) {
+    start = is_running ? std::min(start, now) : MonotonicTime::max();
+  }
+
   void restore_source(SourceBound& source);
   void process_revocations(MonotonicTime now);
   void process_removals(MonotonicTime now);

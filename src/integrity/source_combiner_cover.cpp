@@ -1,0 +1,103 @@
+// What a source combiner adds to the node's set while a limit may be broken. It only widens.
+#include "integrity/source_combiner.hpp"
+
+namespace synctree {
+
+// Rule 4. A disagreement is an offset from the node's set, which moves to a new active source. The
+// sources that gave the previous set then have the opposite offset.
+void SourceCombiner::transfer_disagreement(const SourceBound* active) {
+  if (active == nullptr || !active->get_disagreement_ns() || !history_ || !may_narrow(*active))
+    return;
+  for (SourceBound* source : sources_) {
+    if (!source->get_disagreement_ns() && source->use_time_ >= history_->get_checkpoint().time)
+      source->set_disagreement(active->get_disagreement_ns().value().scale(-1));
+  }
+}
+
+// Rule 10.
+TimeSet SourceCombiner::restore_width(const TimeSet& set) {
+  for (const SourceBound* source : sources_) {
+    if (may_narrow(*source)) width_restorer_.add_source(source->detector_);
+  }
+  return width_restorer_.widen_set(set);
+}
+
+// Rules 10 and 11. A slow ramp outlasts a suspicion, and compresses the next set too.
+TimeSet SourceCombiner::widen_for_compressions(OscillatorTime now, TimeSet set) const {
+  const TimeSet uncovered_set = set;
+  for (const SourceBound* source : sources_) {
+    if (!may_narrow(*source)) continue;
+    set = source->widen_for_compression(now, set);
+    if (source->is_answering_)
+      set = set.compute_hull(source->widen_for_ramp(assessment_time_, uncovered_set));
+  }
+  return set;
+}
+
+// Rule 3, and the first sets of rule 7.
+std::optional<TimeSet> SourceCombiner::find_hull(OscillatorTime now, SourceBound& origin) const {
+  std::optional<TimeSet> hull;
+  if (origin.is_suspect()) {
+    hull = origin.get_set();
+    if (hull) hull = origin.detector_.widen_for_deficit(*hull);
+  } else if (is_upstream(origin)) {
+    hull = origin.record_.inherited_hull;
+  }
+  if (!hull && origin.record_.contradicted_set) hull = origin.get_set();
+  if (!hull || origin.is_hull_dismissed_) return std::nullopt;
+  hull = hull->extrapolate(now);
+  if (origin.is_suspect()) hull = origin.widen_for_ramp(assessment_time_, *hull);
+  if (origin.is_suspect() && origin.record_.is_first_set && origin.is_answering_ &&
+      count_current(true) + (origin.is_current() ? 0 : 1) >= count_current(false)) {
+    return hull;
+  }
+  for (const SourceBound* source : sources_) {
+    if (source == &origin || !source->is_current() || source->is_suspect() || !hull) continue;
+    if (const std::optional<TimeSet> recent_set = source->compute_recent_set(now)) {
+      hull = recent_set->intersect(*hull);
+      if (hull) hull = hull->extrapolate(now);
+      // A truechimer that allows both times decides nothing.
+      origin.is_hull_dismissed_ =
+          !origin.is_answering_ &&
+          (!hull || (history_ && history_->get_checkpoint().set.covers_times(*hull)));
+    }
+  }
+  return hull;
+}
+
+// Agreement does not show which side of a contradiction was wrong. If it was the node, its earlier
+// sets are false, and can narrow later ones for minutes without emptying them. So the cover
+// outlasts its cause, until those sets have grown too wide to matter.
+void SourceCombiner::update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
+                                             const std::optional<TimeSet>& hull) const {
+  std::optional<TimeSet>& set = origin.record_.contradicted_set;
+  if (hull && (origin.is_suspect() || origin.served_.followed_time)) {
+    set = own_set;
+    for (const SourceBound* source : sources_) {
+      if (source->is_truechimer()) set = set->intersect(source->get_set().value()).value_or(*set);
+    }
+  } else if (set && (!hull || set->covers_times(*hull))) {
+    set.reset();
+  }
+}
+
+bool SourceCombiner::awaits_set_after_jump() const {
+  return assessment_time_ - kMaxAssessmentInterval < jump_time_ &&
+         std::ranges::none_of(sources_, [&](const SourceBound* source) {
+           return source->polygon_ && may_narrow(*source);
+         });
+}
+
+// The rate may have changed with a jump, so the node relies on it only if no source does better.
+TimeSet SourceCombiner::cover_rate_change(TimeSet checkpoint) const {
+  if (history_.value().get_checkpoint().time >= jump_time_) return checkpoint;
+  if (awaits_set_after_jump()) return checkpoint.cover_error(0);
+  for (const SourceBound* source : sources_) {
+    if (source->is_answering_ && source->polygon_ && may_narrow(*source) &&
+        source->get_set().value().get_radius_ns() < checkpoint.get_radius_ns())
+      checkpoint = checkpoint.compute_hull(source->get_set().value());
+  }
+  return checkpoint;
+}
+
+}  // namespace synctree
