@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lab/model/limit_log.hpp"
-#include "ptp/unicast/parent_config.hpp"
+#include "ptp/session/parent_config.hpp"
 
 namespace synctree::lab {
 

@@ -2,5 +2,5 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET libpcap)
 
 synctree_add_library(lab_replay
-  synctree_integrity synctree_unicast synctree_estimation synctree_lab_scenario_file)
+  synctree_integrity synctree_session synctree_estimation synctree_lab_scenario_file)
 target_link_libraries(synctree_lab_replay PRIVATE PkgConfig::PCAP)

@@ -10,7 +10,7 @@
 
 #include "core/text_format.hpp"
 #include "lab/replay/captured_frame.hpp"
-#include "ptp/unicast/exchange_matcher.hpp"
+#include "ptp/session/exchange_matcher.hpp"
 #include "ptp/wire/codec.hpp"
 #include "util/input_file.hpp"
 

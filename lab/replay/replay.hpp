@@ -3,7 +3,7 @@
 
 #include "lab/replay/link_replay.hpp"
 #include "lab/replay/path_suggestion.hpp"
-#include "ptp/unicast/parent_config.hpp"
+#include "ptp/session/parent_config.hpp"
 
 namespace synctree::lab {
 

@@ -9,20 +9,25 @@
 namespace synctree {
 namespace {
 
+const std::string& format_peer_address(const ParentStatus& parent) { return parent.address; }
+std::string format_peer_address(const ClientStatus& client) {
+  return format_endpoint(client.endpoint);
+}
+
 template <typename Peer>
 std::optional<std::string> find_duplicate(ClockIdentity own_identity,
                                           const std::vector<Peer>& peers, std::string_view kind) {
-  std::vector<std::tuple<ClockIdentity, std::uint16_t, Endpoint>> ports;
+  std::vector<std::tuple<ClockIdentity, std::uint16_t, const Peer*>> ports;
   for (const Peer& peer : peers) {
     if (peer.identity.clock_identity == 0) continue;
-    ports.emplace_back(peer.identity.clock_identity, peer.identity.port_number, peer.endpoint);
+    ports.emplace_back(peer.identity.clock_identity, peer.identity.port_number, &peer);
   }
   std::ranges::sort(ports);
   const auto format_peer = [&](std::size_t index) {
-    return fmt::format("{} {}", kind, format_endpoint(std::get<Endpoint>(ports[index])));
+    return fmt::format("{} {}", kind, format_peer_address(*std::get<const Peer*>(ports[index])));
   };
   for (std::size_t index = 0; index < ports.size(); ++index) {
-    const auto& [identity, port_number, endpoint] = ports[index];
+    const auto& [identity, port_number, peer] = ports[index];
     // The ports of one boundary clock differ in their numbers.
     const bool is_repeated = index > 0 && std::get<0>(ports[index - 1]) == identity &&
                              std::get<1>(ports[index - 1]) == port_number;

@@ -1,16 +1,14 @@
 #include "node/declarations.hpp"
 
 #include "core/limit_implication.hpp"
-#include "core/text_format.hpp"
 #include "source/local_reference.hpp"
-#include "source/source.hpp"
 
 namespace synctree {
 
-bool Declarations::implies_link(const Declarations& earlier, const std::string& endpoint) const {
-  if (!parents.contains(endpoint) || !earlier.parents.contains(endpoint)) return false;
-  const ParentDeclarations& parent = parents.at(endpoint);
-  const ParentDeclarations& earlier_parent = earlier.parents.at(endpoint);
+bool Declarations::implies_link(const Declarations& earlier, const std::string& address) const {
+  if (!parents.contains(address) || !earlier.parents.contains(address)) return false;
+  const ParentDeclarations& parent = parents.at(address);
+  const ParentDeclarations& earlier_parent = earlier.parents.at(address);
   return port == earlier.port && implies_limits(oscillator, earlier.oscillator) &&
          max_timestamp_error_ns <= earlier.max_timestamp_error_ns &&
          parent.interface_name == earlier_parent.interface_name &&
@@ -22,9 +20,9 @@ bool Declarations::implies_source(const Declarations& earlier, std::uint64_t sou
   if (source_key == LocalReference::kSourceKey)
     return max_reference_error_ns && max_reference_error_ns <= earlier.max_reference_error_ns;
   return std::ranges::any_of(earlier.parents, [&](const auto& entry) {
-    const auto& [endpoint, parent] = entry;
-    return parent.source_key == source_key && implies_link(earlier, endpoint) &&
-           parents.at(endpoint).delay_asymmetry_ns == parent.delay_asymmetry_ns;
+    const auto& [address, parent] = entry;
+    return parent.source_key == source_key && implies_link(earlier, address) &&
+           parents.at(address).delay_asymmetry_ns == parent.delay_asymmetry_ns;
   });
 }
 
@@ -33,9 +31,9 @@ Declarations make_declarations(const NodeConfig& config, std::string port) {
   if (config.has_local_reference)
     declarations.max_reference_error_ns = config.max_reference_error_ns;
   for (const ParentConfig& parent : config.parents) {
-    declarations.parents[format_endpoint(parent.endpoint)] = {
-        compute_source_key(parent.endpoint), parent.interface_name, parent.path,
-        parent.delay_asymmetry_ns, parent.third_party};
+    declarations.parents[format_source_address(parent)] = {
+        compute_source_key(parent), parent.interface_name, parent.path, parent.delay_asymmetry_ns,
+        parent.third_party};
   }
   return declarations;
 }

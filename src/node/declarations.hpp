@@ -23,10 +23,10 @@ struct Declarations {
   OscillatorLimits oscillator;
   double max_timestamp_error_ns = 0;
   std::optional<double> max_reference_error_ns;       ///< Of the local reference.
-  std::map<std::string, ParentDeclarations> parents;  ///< By formatted endpoint.
+  std::map<std::string, ParentDeclarations> parents;  ///< By `format_source_address`.
 
-  /// Returns whether these imply all that `earlier` said about the link to `endpoint`.
-  [[nodiscard]] bool implies_link(const Declarations& earlier, const std::string& endpoint) const;
+  /// Returns whether these imply all that `earlier` said about the link to `address`.
+  [[nodiscard]] bool implies_link(const Declarations& earlier, const std::string& address) const;
   /// Returns whether the set that a source had under `earlier` follows from these too.
   [[nodiscard]] bool implies_source(const Declarations& earlier, std::uint64_t source_key) const;
 

@@ -17,7 +17,7 @@ namespace synctree {
 
 struct ParentStatus {
   std::string name;
-  Endpoint endpoint;
+  std::string address;
   PortIdentity identity;
   bool active = false;
   bool third_party = false;

@@ -59,8 +59,8 @@ SavedState SavedState::restrict_to(const Declarations& declared) const {
         erase_dependent_routes(entry.second, source_key);
     };
     if (earlier.max_reference_error_ns) discard_if_withdrawn(LocalReference::kSourceKey);
-    for (const auto& [endpoint, parent] : earlier.parents) {
-      if (endpoint != entry.first) discard_if_withdrawn(parent.source_key);
+    for (const auto& [address, parent] : earlier.parents) {
+      if (address != entry.first) discard_if_withdrawn(parent.source_key);
     }
   }
   return state;

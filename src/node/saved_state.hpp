@@ -19,7 +19,7 @@ namespace synctree {
 /// Hints that shorten the next start. A survey applies only once new round trips match it.
 struct SavedState {
   double frequency_ppb = 0;  ///< Rate of the locked clock against the oscillator.
-  /// From the surveyed floor to the lowest round trip, by the parent's formatted endpoint.
+  /// From the surveyed floor to the lowest round trip, by `format_source_address`.
   std::map<std::string, Interval> surveys_ns;
   /// Likewise. The delays are not corrected by `delay_asymmetry_ns`, which may change.
   std::map<std::string, RouteCalibrations> calibrations;

@@ -1,1 +1,1 @@
-synctree_add_library(selection synctree_unicast)
+synctree_add_library(selection synctree_session)

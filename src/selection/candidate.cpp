@@ -21,16 +21,15 @@ SourceCondition to_condition(TimeWarning warning) {
 
 bool Candidate::update_service(MonotonicTime now) {
   const std::optional<ParentReply>& reply = session_.get_reply();
-  const GrantClient& grant_client = session_.get_grant_client();
+  const ParentService& service = session_.get_service();
   // A slow standby's edge may expire between two exchanges without any failure.
-  const bool is_between_exchanges =
-      session_.get_unanswered_count() < 2 && grant_client.is_granted(now);
+  const bool is_between_exchanges = session_.get_unanswered_count() < 2 && service.is_granted(now);
   service_failure_.reset();
   const std::optional<LinkReply>& link_reply = session_.get_link_reply();
   is_measured_ = link_reply && (now < link_reply->get_expiry() || is_between_exchanges);
   if (!is_measured_) {
     service_failure_ =
-        grant_client.is_denied() ? SourceCondition::kDenied : SourceCondition::kNoResponse;
+        service.is_denied() ? SourceCondition::kDenied : SourceCondition::kNoResponse;
   } else if (!reply || session_.is_link_only()) {
     service_failure_ = SourceCondition::kDenied;
   } else if (reply->has_lost_reference()) {

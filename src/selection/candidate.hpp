@@ -2,7 +2,7 @@
 #pragma once
 
 #include "integrity/source_bound.hpp"
-#include "ptp/unicast/parent_session.hpp"
+#include "ptp/session/parent_session.hpp"
 #include "selection/hold_down.hpp"
 #include "selection/source_condition.hpp"
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "ptp/unicast/parent_session.hpp"
+#include "ptp/session/parent_session.hpp"
 
 namespace synctree {
 

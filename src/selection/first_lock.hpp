@@ -22,8 +22,7 @@ class FirstLockGate {
     // A parent is also pending from its grant until its first reply.
     const auto pending_count = std::ranges::count_if(candidates, [now](const Candidate* candidate) {
       return candidate->get_condition() == SourceCondition::kDenied ||
-             (!candidate->is_answering() &&
-              candidate->get_session().get_grant_client().is_granted(now));
+             (!candidate->is_answering() && candidate->get_session().get_service().is_granted(now));
     });
     if (narrow_count == 0) return false;
     wait_start_ = std::min(wait_start_, now);

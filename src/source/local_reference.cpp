@@ -2,6 +2,7 @@
 
 #include "core/clock_accuracy.hpp"
 #include "core/leap_second.hpp"
+#include "node/configured_limits.hpp"
 #include "proof/compose.hpp"
 
 namespace synctree {
@@ -50,9 +51,13 @@ void LocalReference::add_pulse(Instant now, const ReferencePulse& pulse) {
   time_properties_ = pulse.time_properties;
 }
 
-void LocalReference::update_health(MonotonicTime now) {
-  pulse_start_ = std::min(pulse_start_, now + kPulseTimeout);
-  bound_.set_answering(now < expiry_);
+SourceLimits LocalReference::make_limits(const NodeConfig& config) const {
+  return make_reference_limits(config);
+}
+
+void LocalReference::update_time(Instant now) {
+  pulse_start_ = std::min(pulse_start_, now.monotonic + kPulseTimeout);
+  bound_.set_answering(now.monotonic < expiry_);
 }
 
 bool LocalReference::is_usable(MonotonicTime now) const {

@@ -6,6 +6,7 @@
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "source/lease_issuer.hpp"
+#include "source/time_source.hpp"
 #include "source/time_state.hpp"
 
 namespace synctree {
@@ -17,7 +18,7 @@ struct ReferencePulse {
   TimeProperties time_properties;
 };
 
-class LocalReference {
+class LocalReference final : public TimeSource {
  public:
   static constexpr std::uint64_t kSourceKey = 0;
 
@@ -29,11 +30,13 @@ class LocalReference {
   /// Ends the reference's health until the next pulses.
   void report_loss() { expiry_ = MonotonicTime::min(); }
   /// Also ignores the pulses that may have been stamped before the jump.
-  void handle_oscillator_jump() {
+  void discard_measurements() override {
     report_loss();
     pulse_start_ = MonotonicTime::max();
   }
-  void update_health(MonotonicTime now);
+  void reset_time() override { report_loss(); }
+  void update_time(Instant now) override;
+  [[nodiscard]] SourceLimits make_limits(const NodeConfig& config) const override;
 
   /// Returns for how long the reference has been a current truechimer's source of pulses.
   [[nodiscard]] Duration get_healthy_duration(MonotonicTime now) const {
@@ -46,7 +49,7 @@ class LocalReference {
   void describe_route(Instant now, const ClockRecord& record, GrandmasterData& grandmaster,
                       TimeState& state);
 
-  [[nodiscard]] SourceBound& get_bound() { return bound_; }
+  [[nodiscard]] SourceBound& get_bound() override { return bound_; }
   [[nodiscard]] ReferenceStatus get_status(Instant now, const ClockReading& clock) const;
 
  private:
@@ -57,7 +60,7 @@ class LocalReference {
   MonotonicTime healthy_start_;
   MonotonicTime expiry_ = MonotonicTime::min();
   MonotonicTime drop_time_ = MonotonicTime::min();  ///< Of the last contradicting pulse.
-  /// Earlier reports are ignored. The maximum from a jump until `update_health`.
+  /// Earlier reports are ignored. The maximum from a jump until `update_time`.
   MonotonicTime pulse_start_ = MonotonicTime::min();
   MonotonicTime root_start_;  ///< The page has named this node as the root since then.
   LeaseIssuer lease_issuer_;

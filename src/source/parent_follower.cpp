@@ -6,7 +6,7 @@
 
 #include "clock/checksum.hpp"
 #include "estimation/fusion.hpp"
-#include "node/configured_limits.hpp"
+#include "ptp/unicast/grant_client.hpp"
 #include "selection/utc_vote.hpp"
 
 namespace synctree {
@@ -64,9 +64,10 @@ void ParentFollower::apply_parent_list() {
       sources_.push_back(std::move(*unchanged));
       previous.erase(unchanged);
     } else {
+      const auto seed = static_cast<std::uint32_t>(random_engine_());
       sources_.push_back(std::make_unique<Source>(
-          ParentSession{parent, port_, ++session_count_,
-                        static_cast<std::uint32_t>(random_engine_()), config_.leap_table},
+          ParentSession{parent, std::make_unique<GrantClient>(parent.endpoint, port_, seed),
+                        ++session_count_, seed, config_.leap_table},
           config_));
     }
   }
@@ -75,22 +76,22 @@ void ParentFollower::apply_parent_list() {
     selector_.remove_source(removed->get_candidate());
   }
   candidates_.clear();
-  std::vector<SourceBound*> bounds;
-  if (reference_) bounds.push_back(&reference_->get_bound());
+  time_sources_.clear();
+  if (reference_) time_sources_.push_back(reference_.get());
   for (const auto& source : sources_) {
     candidates_.push_back(&source->get_candidate());
-    bounds.push_back(&source->get_bound());
+    time_sources_.push_back(source.get());
   }
+  std::vector<SourceBound*> bounds;
+  for (TimeSource* source : time_sources_) bounds.push_back(&source->get_bound());
   combiner_.set_sources(std::move(bounds));
   declare_limits();
 }
 
 void ParentFollower::declare_limits() {
   const Duration age = combiner_.get_checkpoint_age();
-  if (reference_) reference_->get_bound().declare_limits(make_reference_limits(config_), age);
-  for (const auto& source : sources_)
-    source->get_bound().declare_limits(
-        make_parent_limits(config_, source->get_session().get_config()), age);
+  for (TimeSource* source : time_sources_)
+    source->get_bound().declare_limits(source->make_limits(config_), age);
 }
 
 void ParentFollower::restore_combiner(MonotonicTime now, const CombinerRecord& combiner) {
@@ -108,24 +109,17 @@ void ParentFollower::export_surveys(SavedState& state) const {
 
 bool ParentFollower::handle_message(MonotonicTime now, const IncomingPacket& packet,
                                     const Message& message) {
-  auto source = std::ranges::find(sources_, packet.source, [](const auto& candidate) {
-    return candidate->get_session().get_config().endpoint;
-  });
-  if (source == sources_.end()) {
-    source = std::ranges::find_if(sources_, [&](const auto& candidate) {
-      return candidate->get_session().get_grant_client().is_from_server(packet.source, message);
-    });
+  Source* sender = nullptr;
+  SenderMatch best_match = SenderMatch::kNone;
+  for (const auto& source : sources_) {
+    const SenderMatch match = source->get_session().get_service().match_sender(packet, message);
+    if (match <= best_match) continue;
+    sender = source.get();
+    best_match = match;
+    if (match == SenderMatch::kExact) break;
   }
-  if (source == sources_.end()) return false;
-  // After a late probe, a server of 0.5.0 serves this node as a standard client. Its shorter Sync
-  // passes store-and-forward switches in less than the link's minimum delay.
-  if (message.type == MessageType::kSync &&
-      is_undersized((*source)->get_session().get_grant_client().get_event_format(),
-                    packet.payload.size())) {
-    return false;
-  }
-  const bool is_active_reply = (*source)->handle_message(now, message, packet.receive_time) &&
-                               &(*source)->get_candidate() == selector_.get_active();
+  const bool is_active_reply = sender != nullptr && sender->handle_message(now, packet, message) &&
+                               &sender->get_candidate() == selector_.get_active();
   if (is_active_reply) ++active_exchange_count_;
   return is_active_reply;
 }
@@ -145,8 +139,7 @@ void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
 }
 
 void ParentFollower::select_parent(Instant now) {
-  for (const auto& source : sources_) source->update_time(now);
-  if (reference_) reference_->update_health(now.monotonic);
+  for (TimeSource* source : time_sources_) source->update_time(now);
   combiner_.assess_sources(now);
   const std::optional<TimeSet> checkpoint = combiner_.compute_checkpoint(now.oscillator);
   for (const auto& source : sources_) {
@@ -316,8 +309,7 @@ void ParentFollower::describe_route(Instant now, const Candidate& active, bool h
 }
 
 void ParentFollower::reset_time(MonotonicTime now) {
-  for (const auto& source : sources_) source->discard_measurements();
-  if (reference_) reference_->report_loss();
+  for (TimeSource* source : time_sources_) source->reset_time();
   combiner_.reset_time();
   first_lock_gate_ = holdover_gate_ = {};
   steering_ = Steering{};
@@ -325,8 +317,7 @@ void ParentFollower::reset_time(MonotonicTime now) {
 }
 
 void ParentFollower::handle_oscillator_jump(double max_jump_ns, JumpKind kind) {
-  for (const auto& source : sources_) source->discard_measurements();
-  if (reference_) reference_->handle_oscillator_jump();
+  for (TimeSource* source : time_sources_) source->discard_measurements();
   combiner_.handle_oscillator_jump(max_jump_ns, kind);
 }
 

@@ -95,6 +95,8 @@ class ParentFollower {
   MessagePort& port_;
   std::vector<std::unique_ptr<Source>> sources_;
   CandidateList candidates_;  ///< Those of `sources_`.
+  /// `reference_`, and then `sources_`.
+  boost::container::static_vector<TimeSource*, kMaxParentCount + 1> time_sources_;
   /// The index in `config_.parents` of each of `sources_`.
   boost::container::static_vector<std::uint8_t, kMaxParentCount> parent_indices_;
   RequestScheduler scheduler_{config_, candidates_};

@@ -60,7 +60,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
     const bool is_standby =
         follows_reference ||
         (!is_primary &&
-         (has_working_parent || session.get_grant_client().get_grant_age(now) > kTrialDuration));
+         (has_working_parent || session.get_service().get_grant_age(now) > kTrialDuration));
     double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
     // The server has reserved the base rate for a standby.
     if (is_acquiring(now, *source)) {
@@ -99,9 +99,9 @@ void RequestScheduler::record_lock_state(MonotonicTime now, bool is_locked) {
 
 // Any candidate may be the first to lock the node, and a first lock needs a majority of them.
 bool RequestScheduler::is_acquiring(MonotonicTime now, const Candidate& source) const {
-  const GrantClient& grant_client = source.get_session().get_grant_client();
+  const ParentService& service = source.get_session().get_service();
   return !is_locked_ && (now < lock_time_ + kAcquisitionDuration ||
-                         grant_client.get_grant_age(now) < kAcquisitionDuration);
+                         service.get_grant_age(now) < kAcquisitionDuration);
 }
 
 double RequestScheduler::compute_standby_rate(const Candidate& standby,

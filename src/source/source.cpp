@@ -2,9 +2,8 @@
 
 #include <utility>
 
-#include "core/endpoint_hash.hpp"
 #include "core/limit_implication.hpp"
-#include "core/text_format.hpp"
+#include "node/configured_limits.hpp"
 #include "proof/compose.hpp"
 #include "ptp/wire/version_1_adapter.hpp"
 
@@ -46,13 +45,15 @@ const ParentReply* find_time_reply(const ParentSession& session) {
 
 }  // namespace
 
-std::uint64_t compute_source_key(const Endpoint& endpoint) { return EndpointHash{}(endpoint); }
-
 Source::Source(ParentSession session, const NodeConfig& config)
     : local_limits_(config.oscillator),
       max_timestamp_error_ns_(config.max_timestamp_error_ns),
       session_(std::move(session)),
-      bound_(compute_source_key(session_.get_config().endpoint), config.oscillator) {}
+      bound_(compute_source_key(session_.get_config()), config.oscillator) {}
+
+SourceLimits Source::make_limits(const NodeConfig& config) const {
+  return make_parent_limits(config, session_.get_config());
+}
 
 bool Source::try_reconfigure(const ParentConfig& config) {
   std::optional<LinkBound>& link = bound_.get_link();
@@ -70,10 +71,10 @@ bool Source::try_reconfigure(const ParentConfig& config) {
   return true;
 }
 
-bool Source::handle_message(MonotonicTime now, const Message& message,
-                            std::optional<OscillatorTime> receive_time) {
+bool Source::handle_message(MonotonicTime now, const IncomingPacket& packet,
+                            const Message& message) {
   if (message.type == MessageType::kAnnounce) session_.set_has_time(bound_.get_set().has_value());
-  const auto [is_newest_reply, samples] = session_.handle_message(now, message, receive_time);
+  const auto [is_newest_reply, samples] = session_.handle_message(now, packet, message);
   // An answer that precedes this reply is superseded by it.
   if (is_newest_reply) std::ignore = session_.take_signaled_premises();
   if (is_newest_reply) prepare_link();
@@ -237,10 +238,10 @@ bool Source::process_premises(const Premises& premises, double radius_ns) {
 
 void Source::restore_measurements(const SavedState& state) {
   const ParentConfig& config = session_.get_config();
-  const auto survey = state.surveys_ns.find(format_endpoint(config.endpoint));
+  const auto survey = state.surveys_ns.find(format_source_address(config));
   if (survey != state.surveys_ns.end() && config.path.floor_window_s)
     bound_.restore_survey(survey->second);
-  const auto saved = state.calibrations.find(format_endpoint(config.endpoint));
+  const auto saved = state.calibrations.find(format_source_address(config));
   if (saved == state.calibrations.end() || !config.path.max_asymmetry_change_ns) return;
   RouteCalibrations routes = saved->second;
   for (RouteCalibration& route : routes) route = route.add_asymmetry(-config.delay_asymmetry_ns);
@@ -252,9 +253,9 @@ void Source::export_measurements(SavedState& state) const {
   // The survey that follows a refuted `min_round_trip_ns` has no declared window.
   if (const std::optional<Interval> range_ns = bound_.export_survey_ns();
       range_ns && config.path.floor_window_s)
-    state.surveys_ns[format_endpoint(config.endpoint)] = *range_ns;
+    state.surveys_ns[format_source_address(config)] = *range_ns;
   for (const RouteCalibration& route : bound_.export_calibrations()) {
-    state.calibrations[format_endpoint(config.endpoint)].push_back(
+    state.calibrations[format_source_address(config)].push_back(
         route.add_asymmetry(config.delay_asymmetry_ns));
   }
 }
@@ -287,7 +288,7 @@ void Source::describe_working_set(bool decides, WorkingSet& working_set) const {
 
 ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
   ParentStatus status{.name = session_.get_config().name,
-                      .endpoint = session_.get_config().endpoint,
+                      .address = format_source_address(session_.get_config()),
                       .condition = candidate_.get_condition(),
                       .falseticker_reason = bound_.get_falseticker_reason(),
                       .rate_hz = session_.get_rate_hz(),

@@ -11,34 +11,32 @@
 #include "node/node_status.hpp"
 #include "node/saved_state.hpp"
 #include "selection/candidate.hpp"
+#include "source/time_source.hpp"
 
 namespace synctree {
 
-class Source {
+class Source final : public TimeSource {
  public:
   Source(ParentSession session, const NodeConfig& config);
-  Source(const Source&) = delete;
-  Source& operator=(const Source&) = delete;
 
   /// Adopts `config` and returns true, unless it invalidates the measurements.
   bool try_reconfigure(const ParentConfig& config);
   /// Returns true if `message` was the newest reply to a request.
-  bool handle_message(MonotonicTime now, const Message& message,
-                      std::optional<OscillatorTime> receive_time);
+  bool handle_message(MonotonicTime now, const IncomingPacket& packet, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Composes the newest reply with the link.
-  void update_time(Instant now);
+  void update_time(Instant now) override;
   /// Returns whether a reply is missing, or has shown a fault that `update_time` has not seen.
   [[nodiscard]] bool has_urgent_input() const;
-  /// Discards unfinished exchanges and the estimate, because the local oscillator may have jumped.
-  void discard_measurements();
+  void discard_measurements() override;
+  [[nodiscard]] SourceLimits make_limits(const NodeConfig& config) const override;
 
   /// These take and give the survey and the calibrations.
   void restore_measurements(const SavedState& state);
   void export_measurements(SavedState& state) const;
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
-  [[nodiscard]] SourceBound& get_bound() { return bound_; }
+  [[nodiscard]] SourceBound& get_bound() override { return bound_; }
   [[nodiscard]] Candidate& get_candidate() { return candidate_; }
   [[nodiscard]] FusionOffset& get_fusion_offset() { return fusion_offset_; }
   /// Empty while the link or the source has no set.
@@ -86,8 +84,5 @@ class Source {
   /// Of the last reply whose samples were added, if it has a `confirmed_radius_ns`.
   std::optional<ServedTime> previous_served_;
 };
-
-/// Returns the key of the parent at `endpoint` in a `SourceRecord`.
-[[nodiscard]] std::uint64_t compute_source_key(const Endpoint& endpoint);
 
 }  // namespace synctree

@@ -1,4 +1,4 @@
-#include "ptp/unicast/exchange_matcher.hpp"
+#include "ptp/session/exchange_matcher.hpp"
 #include "tests/server/server_harness.hpp"
 
 namespace synctree::samples {

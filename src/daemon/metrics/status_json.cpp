@@ -60,7 +60,7 @@ Json encode_source(const ParentStatus& parent) {
     max_asymmetry_ns = std::ceil(parent.asymmetry_ns->shift(-*asymmetry_ns).get_magnitude());
   }
   return {{"name", parent.name},
-          {"address", format_endpoint(parent.endpoint)},
+          {"address", parent.address},
           {"identity", encode_identity(parent.identity.clock_identity)},
           {"active", parent.active},
           {"third_party", parent.third_party},

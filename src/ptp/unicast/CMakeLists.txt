@@ -1,1 +1,1 @@
-synctree_add_library(unicast synctree_wire)
+synctree_add_library(unicast synctree_session)

@@ -138,8 +138,21 @@ bool GrantClient::should_probe() const {
   return !is_synctree && unanswered_count_ % kAttemptsPerProbe == 0;
 }
 
-bool GrantClient::is_from_server(const Endpoint& source, const Message& message) const {
-  if (source == server_) return true;
+SenderMatch GrantClient::match_sender(const IncomingPacket& packet, const Message& message) const {
+  if (packet.source == server_) return SenderMatch::kExact;
+  return is_from_other_port(packet.source, message) ? SenderMatch::kPossible : SenderMatch::kNone;
+}
+
+bool GrantClient::admit_message(MonotonicTime now, const IncomingPacket& packet,
+                                const Message& message) {
+  if (message.type == MessageType::kAnnounce) stall_start_ = MonotonicTime::max();
+  if (message.type == MessageType::kSignaling && message.is_addressed_to(port_->get_identity()))
+    handle_signaling(now, message);
+  // A shorter Sync passes store-and-forward switches in less than the link's minimum delay.
+  return message.type != MessageType::kSync || !is_undersized(event_format_, packet.payload.size());
+}
+
+bool GrantClient::is_from_other_port(const Endpoint& source, const Message& message) const {
   // Replay protection keeps its state for each port.
   if (source.address != server_.address || !message.authentication.empty()) return false;
   // A synctree server always sends from its configured ports.
@@ -167,7 +180,7 @@ void GrantClient::handle_signaling(MonotonicTime now, const Message& message) {
       if (!is_resume_grant(now, tlv)) handle_answer(now, message, tlv, *grant);
     } else if (tlv.action == NegotiationAction::kCancel && !is_from_client &&
                tlv.scope != CancelScope::kReceiversService) {
-      grant->revoke();
+      grant->clear_grant();
       acknowledgement.negotiations.push_back(
           {NegotiationAction::kAcknowledgeCancel, tlv.message_type});
     }
@@ -206,9 +219,9 @@ void GrantClient::handle_answer(MonotonicTime now, const Message& message,
       }
       if (keeps_grant) return;
     } else if (message.session && message.sequence_id != sequence_id_ && now < grant.expiry) {
-      return;  // A late denial of an earlier request must not revoke a newer grant.
+      return;  // A late denial of an earlier request must not clear a newer grant.
     }
-    grant.revoke();
+    grant.clear_grant();
     grant.is_denied = true;
     return;
   }
@@ -239,7 +252,7 @@ void GrantClient::cancel_grants() {
     if (grant.expiry == MonotonicTime::min()) continue;
     cancellation.negotiations.push_back(
         NegotiationTlv::make_cancel(grant.message_type, CancelScope::kReceiversService));
-    grant.revoke();
+    grant.clear_grant();
     if (needs_single_requests()) send_signaling(std::exchange(cancellation, {}));
   }
   if (!cancellation.negotiations.empty()) send_signaling(cancellation);

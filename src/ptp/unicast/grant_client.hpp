@@ -6,19 +6,11 @@
 #include <random>
 #include <utility>
 
+#include "ptp/session/parent_service.hpp"
 #include "ptp/unicast/rate_search.hpp"
 #include "ptp/wire/message_port.hpp"
 
 namespace synctree {
-
-/// The service that a client needs from a parent.
-struct ServiceDemand {
-  double rate_hz = 1;
-  Duration grant_duration{};
-  SessionTlv session;
-
-  friend bool operator==(const ServiceDemand&, const ServiceDemand&) = default;
-};
 
 /// Keeps Announce, Sync and Delay_Resp grants that match the demand. It has no transitions to
 /// miss: each call compares the grants held with the grants needed.
@@ -26,42 +18,50 @@ struct ServiceDemand {
 /// Every attempt ends with the combined request, which has all three TLVs and the session item, so
 /// a synctree server is always recognized. A third party that rejects the item, or reads only the
 /// first TLV, also gets single requests, which have one TLV. See journal/third-parties.md.
-class GrantClient {
+class GrantClient final : public ParentService {
  public:
   GrantClient(const Endpoint& server, MessagePort& port, std::uint32_t random_seed);
 
-  /// Sends a request if one is due. `is_starved` reports that granted packets do not arrive.
-  void maintain_grants(MonotonicTime now, const ServiceDemand& demand, bool is_starved);
+  void maintain_grants(MonotonicTime now, const ServiceDemand& demand, bool is_starved) override;
+  void cancel_grants() override;
+  void reconfigure(const ParentConfig& config) override {
+    server_.interface_index = config.endpoint.interface_index;
+  }
+  void send_request(const Message& request, TimestampToken token) override {
+    port_->send_message(server_, request, token);
+  }
+  [[nodiscard]] SenderMatch match_sender(const IncomingPacket& packet,
+                                         const Message& message) const override;
+  [[nodiscard]] bool admit_message(MonotonicTime now, const IncomingPacket& packet,
+                                   const Message& message) override;
   void handle_signaling(MonotonicTime now, const Message& message);
-  void record_announce() { stall_start_ = MonotonicTime::max(); }
-  void cancel_grants();
-  void set_interface_index(std::uint32_t index) { server_.interface_index = index; }
+  [[nodiscard]] std::optional<Premises> take_premises() override {
+    return std::exchange(premises_, {});
+  }
 
-  /// Returns whether `message` is the server's, although its UDP source port may be ephemeral.
-  [[nodiscard]] bool is_from_server(const Endpoint& source, const Message& message) const;
-  /// Returns whether the server has granted Delay_Resp.
-  [[nodiscard]] bool is_granted(MonotonicTime now) const { return now < grants_.back().expiry; }
-  /// Returns for how long Delay_Resp has been granted without interruption.
-  [[nodiscard]] Duration get_grant_age(MonotonicTime now) const {
+  [[nodiscard]] PortIdentity get_port_identity() const override { return port_->get_identity(); }
+  [[nodiscard]] bool is_granted(MonotonicTime now) const override {
+    return now < grants_.back().expiry;
+  }
+  [[nodiscard]] Duration get_grant_age(MonotonicTime now) const override {
     return is_granted(now) ? now - admission_time_ : Duration{};
   }
-  /// Returns whether the server has denied a message type and not granted it since.
-  [[nodiscard]] bool is_denied() const;
-  /// Returns the premises of the newest answer, once.
-  [[nodiscard]] std::optional<Premises> take_premises() { return std::exchange(premises_, {}); }
-  [[nodiscard]] bool is_synctree_server() const { return server_identity_ && !is_third_party_; }
-  [[nodiscard]] Duration get_announce_period() const {
+  [[nodiscard]] bool is_denied() const override;
+  [[nodiscard]] bool is_synctree_server() const override {
+    return server_identity_ && !is_third_party_;
+  }
+  [[nodiscard]] Duration get_announce_period() const override {
     return to_period(grants_.front().search.get_granted().value_or(0));
   }
-  [[nodiscard]] Duration get_sync_period() const {
+  [[nodiscard]] Duration get_sync_period() const override {
     return to_period(grants_[1].search.get_granted().value_or(0));
   }
-  /// Returns the format of Delay_Req that has the size of the Sync of this server.
-  [[nodiscard]] EventFormat get_event_format() const { return event_format_; }
-  /// Returns whether a slow client may send a Delay_Req at each tick while its lease is ending.
-  [[nodiscard]] bool allows_retries() const;
-  /// Returns `rate_hz`, limited to the rate that a third-party server has granted.
-  [[nodiscard]] double limit_rate(double rate_hz) const;
+  [[nodiscard]] EventFormat get_event_format() const override { return event_format_; }
+  [[nodiscard]] bool allows_retries() const override;
+  [[nodiscard]] double limit_rate(double rate_hz) const override;
+  void describe_working_set(WorkingSet& working_set) const override {
+    working_set.add_object(*this);
+  }
 
  private:
   struct Grant {
@@ -72,9 +72,11 @@ class GrantClient {
     MonotonicTime expiry = MonotonicTime::min();
     MonotonicTime renewal_time = MonotonicTime::min();
 
-    void revoke() { expiry = renewal_time = MonotonicTime::min(); }
+    void clear_grant() { expiry = renewal_time = MonotonicTime::min(); }
   };
 
+  /// Returns whether `message` is the server's, although its UDP source port is ephemeral.
+  [[nodiscard]] bool is_from_other_port(const Endpoint& source, const Message& message) const;
   void update_preferred_rates();
   void send_requests(MonotonicTime now, bool is_starved);
   void resume_stalled_service(MonotonicTime now);

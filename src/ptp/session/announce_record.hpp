@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "ptp/unicast/parent_config.hpp"
+#include "ptp/session/parent_config.hpp"
 #include "ptp/wire/message.hpp"
 
 namespace synctree {

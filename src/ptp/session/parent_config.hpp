@@ -52,4 +52,9 @@ struct ParentConfig {
   friend bool operator==(const ParentConfig&, const ParentConfig&) = default;
 };
 
+/// Returns the parent's name in the state file and its address in the status.
+[[nodiscard]] std::string format_source_address(const ParentConfig& parent);
+/// Returns the parent's key in a `SourceRecord`.
+[[nodiscard]] std::uint64_t compute_source_key(const ParentConfig& parent);
+
 }  // namespace synctree

@@ -1,4 +1,4 @@
-#include "ptp/unicast/parent_session.hpp"
+#include "ptp/session/parent_session.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -31,12 +31,12 @@ bool has_link_status(const Message& reply) { return reply.status || reply.link; 
 
 }  // namespace
 
-ParentSession::ParentSession(ParentConfig config, MessagePort& port, std::uint32_t session_id,
-                             std::uint32_t random_seed, const LeapTable& leap_table)
-    : port_(&port),
+ParentSession::ParentSession(ParentConfig config, std::unique_ptr<ParentService> service,
+                             std::uint32_t session_id, std::uint32_t random_seed,
+                             const LeapTable& leap_table)
+    : service_(std::move(service)),
       token_prefix_(kClientTokenFlag | (TimestampToken{session_id} << kSequenceBitCount)),
       sequence_id_(static_cast<std::uint16_t>(random_seed * kShortFollowUpPeriod - 1)),
-      grant_client_(config.endpoint, port, random_seed),
       config_(std::move(config)),
       announce_(config_.third_party, leap_table) {}
 
@@ -45,13 +45,13 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
   // When ptpd misses a timer signal, it sends the Announce only after it receives a message.
   const bool is_announce_overdue = is_third_party() && now < announce_.get_expiry() &&
                                    now + kOverdueAnnounceMargin >= announce_.get_expiry();
-  grant_client_.maintain_grants(now, demand, losses_.is_starved(now) || is_announce_overdue);
-  if (!grant_client_.is_granted(now)) {
+  service_->maintain_grants(now, demand, losses_.is_starved(now) || is_announce_overdue);
+  if (!service_->is_granted(now)) {
     rate_hz_ = 0;
     request_credit_ = 1;
     return;
   }
-  rate_hz_ = grant_client_.limit_rate(demand.rate_hz);
+  rate_hz_ = service_->limit_rate(demand.rate_hz);
   request_credit_ += rate_hz_ * to_seconds(tick_period);
   if (!demand.session.is_standby) advance_slow_request(now, tick_period);
   if (request_credit_ >= 1) {
@@ -69,7 +69,7 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
 // A lost exchange or a long chain can still delay a renewal, so each tick asks for one that is due.
 void ParentSession::advance_slow_request(MonotonicTime now, Duration tick_period) {
   if (rate_hz_ > kMaxAlignedRateHz) return;
-  if (reply_ && grant_client_.allows_retries()) {
+  if (reply_ && service_->allows_retries()) {
     // No request renews the part of a third party's lease that Announce gives.
     const MonotonicTime expiry =
         reply_->is_third_party ? reply_->get_edge_expiry() : reply_->chain_expiry;
@@ -90,9 +90,8 @@ void ParentSession::send_request(MonotonicTime now) {
   losses_.add_request();
   matcher_.reserve_requests(static_cast<std::size_t>(rate_hz_ * to_seconds(kMaxRoundTrip)));
   matcher_.add_request(now, sequence_id_);
-  const EventFormat format = grant_client_.get_event_format();
-  port_->send_message(
-      config_.endpoint,
+  const EventFormat format = service_->get_event_format();
+  service_->send_request(
       {.type = MessageType::kDelayReq,
        .sequence_id = sequence_id_,
        .event_format = format,
@@ -110,7 +109,7 @@ bool ParentSession::try_reconfigure(const ParentConfig& config) {
     renamed.endpoint.interface_index = config.endpoint.interface_index;
   if (renamed != config) return false;
   config_ = config;
-  grant_client_.set_interface_index(config.endpoint.interface_index);
+  service_->reconfigure(config);
   return true;
 }
 
@@ -120,9 +119,10 @@ bool ParentSession::owns_token(TimestampToken token) const {
 
 void ParentSession::describe_working_set(WorkingSet& working_set) const {
   working_set.add_range(this, &reply_);
+  service_->describe_working_set(working_set);
   working_set.add_object(config_.short_exchange);
   if (get_unanswered_count() == 0) return;
-  working_set.add_range(&config_.endpoint, &config_.short_exchange);
+  working_set.add_object(config_.delay_asymmetry_ns);
   matcher_.describe_working_set(working_set);
   working_set.add_object(reply_receive_time_);
 }
@@ -133,12 +133,15 @@ SampleList ParentSession::handle_timestamp(TimestampToken token, OscillatorTime 
       matcher_.add_transmit_time(static_cast<std::uint16_t>(token), transmit_time));
 }
 
-MessageResult ParentSession::handle_message(MonotonicTime now, const Message& message,
-                                            std::optional<OscillatorTime> receive_time) {
+MessageResult ParentSession::handle_message(MonotonicTime now, const IncomingPacket& packet,
+                                            const Message& message) {
+  const bool was_granted = service_->is_granted(now);
+  if (!service_->admit_message(now, packet, message)) return {};
+  const std::optional<OscillatorTime>& receive_time = packet.receive_time;
   key_id_ = message.key_id;
   switch (message.type) {
     case MessageType::kDelayResp:
-      if (message.target_port != port_->get_identity()) return {};
+      if (message.target_port != service_->get_port_identity()) return {};
       return handle_reply(now, message, receive_time);
     case MessageType::kSync:
       if (message.reply)
@@ -149,15 +152,10 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
       handle_sync(now, message, receive_time);
       return {};
     case MessageType::kAnnounce:
-      grant_client_.record_announce();
       return {false, handle_announce(now, message)};
     case MessageType::kSignaling:
-      if (message.is_addressed_to(port_->get_identity())) {
-        const bool was_granted = grant_client_.is_granted(now);
-        grant_client_.handle_signaling(now, message);
-        if (was_granted && !grant_client_.is_granted(now) && grant_client_.is_synctree_server())
-          losses_.add_cancellation();
-      }
+      if (was_granted && !service_->is_granted(now) && service_->is_synctree_server())
+        losses_.add_cancellation();
       return {};
     default:
       return {};
@@ -167,10 +165,10 @@ MessageResult ParentSession::handle_message(MonotonicTime now, const Message& me
 SampleList ParentSession::handle_announce(MonotonicTime now, const Message& message) {
   // It has passed replay protection, and another restart would only repeat its qualification.
   counter_restart_time_.reset();
-  const Duration period = grant_client_.get_announce_period();
+  const Duration period = service_->get_announce_period();
   if (!announce_filter_.accept_announce(
           now, message,
-          {period, announce_.get_expiry(), grant_client_.is_synctree_server(), has_time_}))
+          {period, announce_.get_expiry(), service_->is_synctree_server(), has_time_}))
     return {};
   announce_.store_announce(now, message, period);
   if (!reply_ || !reply_->is_third_party ||
@@ -201,7 +199,7 @@ void ParentSession::handle_sync(MonotonicTime now, const Message& message,
   if (is_third_party()) {
     samples[0].response_time = response_time_;
     samples[0].transmit_jitter_ns =
-        sync_phase_.add_transmit_time(samples[0].remote_time, grant_client_.get_sync_period());
+        sync_phase_.add_transmit_time(samples[0].remote_time, service_->get_sync_period());
   }
   // The last reply does not show that the parent was still on its reference when the Sync left.
   if (samples[0].remote_time >= epoch_start_time_) hold_samples(samples);
@@ -285,10 +283,10 @@ bool ParentSession::answers_earlier_session(const Message& message,
 // accepts that only together with a restart of Sync's. New grants of both restart both.
 void ParentSession::restart_message_counters(MonotonicTime now) {
   if (!counter_restart_time_)
-    counter_restart_time_ = now + 1s + 2 * grant_client_.get_announce_period();
+    counter_restart_time_ = now + 1s + 2 * service_->get_announce_period();
   if (now < *counter_restart_time_) return;
   counter_restart_time_.reset();
-  grant_client_.cancel_grants();
+  service_->cancel_grants();
 }
 
 ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
@@ -304,7 +302,7 @@ ParentReply ParentSession::read_reply(MonotonicTime now, const Message& message,
         now, receive_time, is_same_epoch ? std::min(confirmed_time_, receive_time) : receive_time);
     reply.is_third_party = true;
     reply.is_undeclared = !announce_.find_max_error_ns();
-    reply.is_descendant = announce_.has_in_path(port_->get_identity().clock_identity);
+    reply.is_descendant = announce_.has_in_path(service_->get_port_identity().clock_identity);
   }
   if (!is_possible_date(reply.status.estimate.time)) reply.warning = TimeWarning::kImpossibleDate;
   // The lease is passed on as a remaining duration, so it does not depend on anyone's time being

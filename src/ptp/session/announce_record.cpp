@@ -1,4 +1,4 @@
-#include "ptp/unicast/announce_record.hpp"
+#include "ptp/session/announce_record.hpp"
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>

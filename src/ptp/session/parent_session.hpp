@@ -2,17 +2,18 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "core/working_set.hpp"
-#include "ptp/unicast/announce_filter.hpp"
-#include "ptp/unicast/announce_record.hpp"
-#include "ptp/unicast/exchange_matcher.hpp"
-#include "ptp/unicast/grant_client.hpp"
-#include "ptp/unicast/loss_monitor.hpp"
-#include "ptp/unicast/parent_config.hpp"
-#include "ptp/unicast/replacement_schedule.hpp"
-#include "ptp/unicast/sync_phase.hpp"
+#include "ptp/session/announce_filter.hpp"
+#include "ptp/session/announce_record.hpp"
+#include "ptp/session/exchange_matcher.hpp"
+#include "ptp/session/loss_monitor.hpp"
+#include "ptp/session/parent_config.hpp"
+#include "ptp/session/parent_service.hpp"
+#include "ptp/session/replacement_schedule.hpp"
+#include "ptp/session/sync_phase.hpp"
 
 namespace synctree {
 
@@ -68,8 +69,9 @@ struct MessageResult {
 class ParentSession {
  public:
   /// `session_id` distinguishes this session's timestamp tokens.
-  ParentSession(ParentConfig config, MessagePort& port, std::uint32_t session_id,
-                std::uint32_t random_seed, const LeapTable& leap_table = kBuiltInLeapTable);
+  ParentSession(ParentConfig config, std::unique_ptr<ParentService> service,
+                std::uint32_t session_id, std::uint32_t random_seed,
+                const LeapTable& leap_table = kBuiltInLeapTable);
 
   /// Sends the grant request and the Delay_Req that are due. Called once per `tick_period`.
   void send_requests(MonotonicTime now, Duration tick_period, const ServiceDemand& demand);
@@ -88,10 +90,10 @@ class ParentSession {
     matcher_ = {};
     unconfirmed_samples_.clear();
   }
-  void cancel_grants() { grant_client_.cancel_grants(); }
+  void cancel_grants() { service_->cancel_grants(); }
 
-  [[nodiscard]] MessageResult handle_message(MonotonicTime now, const Message& message,
-                                             std::optional<OscillatorTime> receive_time);
+  [[nodiscard]] MessageResult handle_message(MonotonicTime now, const IncomingPacket& packet,
+                                             const Message& message);
   /// Ignores the tokens of other sessions.
   [[nodiscard]] SampleList handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
 
@@ -99,9 +101,9 @@ class ParentSession {
   [[nodiscard]] bool can_use_short_exchange() const {
     return config_.short_exchange && !has_two_step_clock_;
   }
-  [[nodiscard]] const GrantClient& get_grant_client() const { return grant_client_; }
+  [[nodiscard]] const ParentService& get_service() const { return *service_; }
   [[nodiscard]] std::optional<Premises> take_signaled_premises() {
-    return grant_client_.take_premises();
+    return service_->take_premises();
   }
   [[nodiscard]] const AnnounceRecord& get_announce() const { return announce_; }
   [[nodiscard]] const std::optional<ParentReply>& get_reply() const { return reply_; }
@@ -146,7 +148,7 @@ class ParentSession {
   [[nodiscard]] SampleList release_samples(RemoteTime end_time);
   [[nodiscard]] Sample correct_asymmetry(Sample sample) const;
 
-  MessagePort* port_;
+  std::unique_ptr<ParentService> service_;
   TimestampToken token_prefix_;
   double rate_hz_ = 0;
   double request_credit_ = 1;
@@ -165,7 +167,6 @@ class ParentSession {
   MonotonicTime sync_expiry_ = MonotonicTime::min();
   SyncPhase sync_phase_;
   ReplacementSchedule replacements_;
-  GrantClient grant_client_;
   std::optional<LinkReply> link_reply_;
   std::optional<ParentReply> reply_;
   ExchangeMatcher matcher_;

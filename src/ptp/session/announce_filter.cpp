@@ -1,4 +1,4 @@
-#include "ptp/unicast/announce_filter.hpp"
+#include "ptp/session/announce_filter.hpp"
 
 #include <algorithm>
 #include <utility>
