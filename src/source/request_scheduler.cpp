@@ -79,7 +79,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
                      .is_standby = is_standby,
                      .short_exchange = !has_keyless_clocks && session.can_use_short_exchange(),
                      .accepts_sparse_timestamps = !has_survey(*source),
-                     .accepts_link_only = true}});
+                     .accepts_link_only = true,
+                     .rate_need = RateNeed::kNormal}});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }

@@ -39,6 +39,22 @@ TEST_F(GrantClientTest, RequestsTheLeastRateOfTheProfileFromAThirdParty) {
   EXPECT_EQ(negotiate_rate(0.09, std::nullopt), 1s);
 }
 
+TEST_F(GrantClientTest, ObeysTheNewestRateLimitDownToTheMinimum) {
+  const auto receive_limit = [&](RateLimit limit) {
+    const Bytes payload(kEventMessageSize);
+    EXPECT_TRUE(
+        client.admit_message(now, {.payload = payload}, {.reply = ReplyTlv{.rate_limit = limit}}));
+  };
+  negotiate_rate(16, SessionTlv{});
+  receive_limit(RateLimit::from_rate_hz(4));
+  EXPECT_EQ(client.limit_rate(16), 4);
+  EXPECT_EQ(client.limit_rate(1), 1);
+  receive_limit({1});
+  EXPECT_EQ(client.limit_rate(16), kMinLimitedRateHz);
+  negotiate_rate(32, SessionTlv{});  // A grant without a limit, as from release 0.7.0.
+  EXPECT_EQ(client.limit_rate(64), 32);
+}
+
 TEST_F(GrantClientTest, LateGrantOfAnEarlierRateDoesNotPostponeTheNewRate) {
   negotiate_rate(16, SessionTlv{});
   Message late_grant;

@@ -148,6 +148,7 @@ bool GrantClient::admit_message(MonotonicTime now, const IncomingPacket& packet,
   if (message.type == MessageType::kAnnounce) stall_start_ = MonotonicTime::max();
   if (message.type == MessageType::kSignaling && message.is_addressed_to(port_->get_identity()))
     handle_signaling(now, message);
+  if (message.reply) rate_limit_ = message.reply->rate_limit;
   // A shorter Sync passes store-and-forward switches in less than the link's minimum delay.
   return message.type != MessageType::kSync || !is_undersized(event_format_, packet.payload.size());
 }
@@ -226,6 +227,7 @@ void GrantClient::handle_answer(MonotonicTime now, const Message& message,
     return;
   }
   accept_grant(now, tlv, grant);
+  rate_limit_ = message.rate_limit;
   // A late grant of an earlier request is not the server's answer to the present rate.
   if (message.session && message.sequence_id != sequence_id_ && !grant.search.has_preferred_rate())
     grant.renewal_time = now;
@@ -265,6 +267,8 @@ bool GrantClient::allows_retries() const {
 }
 
 double GrantClient::limit_rate(double rate_hz) const {
+  if (rate_limit_.is_stated())
+    return std::min(rate_hz, std::max(rate_limit_.to_rate_hz(), kMinLimitedRateHz));
   const auto log_interval = grants_.back().search.get_granted();
   if (!log_interval) return rate_hz;
   // A synctree server has reserved the base rate, so a promoted standby need not wait for a grant.

@@ -110,6 +110,7 @@ class GrantClient final : public ParentService {
   std::uint16_t sequence_id_;
   EventFormat event_format_ = EventFormat::kFixedSize;
   bool is_third_party_ = false;
+  RateLimit rate_limit_;
 };
 
 }  // namespace synctree
