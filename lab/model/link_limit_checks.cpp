@@ -36,8 +36,13 @@ class LinkChecker {
 
   void check_limits(SurveyCache& cache) {
     const std::vector<FloorVertex> vertices = list_floor_vertices(link_, scenario_.duration);
-    const bool is_surveyed =
-        (limits_.max_asymmetry_ns || limits_.max_asymmetry_change_ns) && limits_.floor_window_s;
+    // A capped survey can be too high only while the round trip is below its cap.
+    const auto rests_on_survey = [&](const FloorVertex& vertex) {
+      return (limits_.max_asymmetry_ns || limits_.max_asymmetry_change_ns) &&
+             limits_.floor_window_s &&
+             vertex.get_round_trip_ns() <
+                 limits_.get_survey_cap_ns() - LimitLog::kRoundingTolerance;
+    };
     for (std::size_t index = 0; index < vertices.size(); ++index) {
       const FloorVertex& vertex = vertices[index];
       const std::string cause =
@@ -47,7 +52,7 @@ class LinkChecker {
       check_floors(vertex, make_scope(cause, is_last ? kNever : vertices[index + 1].time));
       for (const FloorVertex& earlier : std::span(vertices).first(index))
         check_route_change(earlier, vertex, make_scope(cause));
-      if (is_surveyed && index > 0) {
+      if (rests_on_survey(vertex) && index > 0) {
         log_.check_maximum(make_scope(cause, vertex.time), "survey.route_shortening_ns", 0,
                            vertices[index - 1].get_round_trip_ns() - vertex.get_round_trip_ns());
       }
@@ -58,7 +63,8 @@ class LinkChecker {
                          std::abs(link_.down.correction_scale - 1) * 1e6);
     }
     if (scenario_.nodes[entry_.server].third_party) check_announce_delay();
-    if (is_surveyed) check_survey(from_seconds(*limits_.floor_window_s), cache);
+    if (std::ranges::any_of(vertices, rests_on_survey))
+      check_survey(from_seconds(*limits_.floor_window_s), cache);
   }
 
  private:
@@ -95,9 +101,12 @@ class LinkChecker {
                          floors.get_round_trip_ns());
     }
     if (!limits_.max_asymmetry_ns) return;
-    // A proven link assumes only a lower limit on each delay, which a longer route cannot break.
-    if (limits_.min_round_trip_ns && !limits_.floor_window_s) {
-      const double round_trip_ns = std::min(*limits_.min_round_trip_ns, floors.get_round_trip_ns());
+    // A proven or capped link assumes only a lower limit on each delay, which a longer route cannot
+    // break.
+    if (limits_.min_round_trip_ns && (!limits_.floor_window_s || limits_.cooling_allowance_ns)) {
+      const double round_trip_ns =
+          std::min(*limits_.min_round_trip_ns + limits_.cooling_allowance_ns.value_or(0),
+                   floors.get_round_trip_ns());
       const double min_delay_ns = round_trip_ns / 2 - *limits_.max_asymmetry_ns;
       if (std::min(floors.down_ns, floors.up_ns) >= min_delay_ns - LimitLog::kRoundingTolerance)
         return;

@@ -1,6 +1,7 @@
 #include "lab/model/path_limits.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "lab/model/link_floors.hpp"
 
@@ -18,11 +19,14 @@ PathLimits compute_path_limits(const Scenario& scenario, LinkIndex link, bool is
     const FloorVertex shortest =
         std::ranges::min(list_floor_vertices({scenario, link}, scenario.duration), {},
                          &FloorVertex::get_round_trip_ns);
+    const double surveyed_ns =
+        std::fdim(shortest.get_round_trip_ns(), scenario.round_trip_slack_ns);
     limits.min_round_trip_ns =
-        std::max(shortest.get_round_trip_ns() * (1 - scenario.round_trip_slack_ppm * 1e-6) -
-                     scenario.round_trip_slack_ns,
-                 0.0);
+        std::fdim(surveyed_ns, shortest.get_round_trip_ns() * scenario.round_trip_slack_ppm * 1e-6);
+    limits.cooling_allowance_ns.reset();
     if (commissioning == Commissioning::kFixedRoute) limits.floor_window_s.reset();
+    if (commissioning == Commissioning::kCappedSurvey && limits.floor_window_s)
+      limits.cooling_allowance_ns = surveyed_ns - *limits.min_round_trip_ns;
   }
   if (limits.floor_window_s && entry.mutual && scenario.peer_floor_window_s) {
     limits.floor_window_s = scenario.peer_floor_window_s;

@@ -112,7 +112,7 @@ struct TransparentClock {
 };
 
 /// What the scenario key `commissioned` does to the links of a class.
-enum class Commissioning : std::uint8_t { kFixedRoute, kChangingRoute, kNone };
+enum class Commissioning : std::uint8_t { kFixedRoute, kChangingRoute, kCappedSurvey, kNone };
 
 struct LinkClass {
   std::string name;

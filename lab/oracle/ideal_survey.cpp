@@ -51,7 +51,8 @@ std::vector<double> list_round_trips_ns(const Scenario& scenario, LinkIndex link
 std::vector<double> list_surveyed_floors_ns(const Scenario& scenario, const DelayRecord& record,
                                             NodeIndex child, ParentLink parent,
                                             const std::vector<double>& round_trips_ns) {
-  const std::optional<double> window_s = compute_path_limits(scenario, parent.link).floor_window_s;
+  const PathLimits limits = compute_path_limits(scenario, parent.link);
+  const std::optional<double> window_s = limits.floor_window_s;
   if (!window_s) return std::vector<double>(round_trips_ns.size());
   const NodeTimeline parent_timeline = build_node_timeline(scenario, parent.node);
   const std::vector<Transition> transitions = list_transitions(scenario, child);
@@ -67,7 +68,8 @@ std::vector<double> list_surveyed_floors_ns(const Scenario& scenario, const Dela
     if (std::ranges::any_of(transitions, is_disk_loss)) survey = IdealSurvey(*window_s);
     if (std::isfinite(delay_ns)) service_end = time + kMaxIdleDuration + 1s;
     const bool is_served = time < service_end && parent_timeline.has_reference(time);
-    floors_ns.push_back(survey.add_second(is_served, round_trips_ns.at(floors_ns.size())));
+    floors_ns.push_back(std::min(survey.add_second(is_served, round_trips_ns.at(floors_ns.size())),
+                                 limits.get_survey_cap_ns()));
   }
   return floors_ns;
 }

@@ -111,7 +111,7 @@ std::optional<double> survey_floor_ns(const Recording& recording, LinkLimits lim
                                       const OscillatorLimits& rate_limits) {
   if (recording.exchanges.size() < kSurveyExchangeCount) return std::nullopt;
   limits.path.floor_window_s = 2 * recording.get_duration_s() + 1;  // It never completes.
-  FloorSurvey survey(limits.path, limits.max_sample_error_ns);
+  FloorSurvey survey{DelayLimits(limits)};
   for (const RecordedExchange& exchange : recording.exchanges) {
     std::ignore = survey.add_exchange(exchange, recording.exchange_period, rate_limits);
   }

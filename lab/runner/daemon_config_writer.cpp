@@ -33,6 +33,8 @@ toml::array build_parent_tables(const std::vector<ParentConfig>& parents,
     if (const auto limit = parent.path.max_asymmetry_ns) table.insert("max_asymmetry_ns", *limit);
     if (const auto limit = parent.path.min_round_trip_ns) table.insert("min_round_trip_ns", *limit);
     if (const auto limit = parent.path.floor_window_s) table.insert("floor_window_s", *limit);
+    if (const auto limit = parent.path.cooling_allowance_ns)
+      table.insert("cooling_allowance_ns", *limit);
     if (const auto limit = parent.path.max_asymmetry_change_ns)
       table.insert("max_asymmetry_change_ns", *limit);
     if (const auto limit = parent.path.max_round_trip_change_ns)

@@ -126,6 +126,9 @@ PathLimits read_path_limits(const TomlTable& table, bool is_commissioned) {
       table.get_number("max_correction_error_ppm", limits.max_correction_error_ppm, {0, 1e6});
   limits.max_asymmetry_change_ns = table.find_number("max_asymmetry_change_ns", {0, 1e9});
   limits.max_round_trip_change_ns = table.find_number("max_round_trip_change_ns", {0, 1e9});
+  limits.cooling_allowance_ns = table.find_number("cooling_allowance_ns", {0, 1e9});
+  if (limits.cooling_allowance_ns && !(limits.min_round_trip_ns && limits.floor_window_s))
+    table.throw_error("cooling_allowance_ns", "needs min_round_trip_ns and floor_window_s");
   if (limits.min_round_trip_ns || limits.floor_window_s || is_commissioned) return limits;
   for (const char* key : {"max_asymmetry_ns", "max_asymmetry_change_ns"}) {
     if (table.find_value(key))
@@ -161,6 +164,7 @@ LinkClass read_link_class(const std::string& name, const TomlTable& table, Scena
     model.commissioning = commissioning->to_choice<Commissioning>({
         {"fixed_route", Commissioning::kFixedRoute},
         {"changing_route", Commissioning::kChangingRoute},
+        {"capped_survey", Commissioning::kCappedSurvey},
         {"none", Commissioning::kNone},
     });
   }

@@ -145,6 +145,10 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
       (options.links == LinkSelection::kAlternating ? index % 2 == 1
                                                     : options.links == LinkSelection::kSurveyed);
   Schedule schedule{.profile = draw_profile(random, options, result.is_surveyed)};
+  RandomChoices cap_random(derive_seed(derive_seed(seed, index), 38));
+  if (result.is_surveyed && cap_random.draw_bernoulli(0.25))
+    schedule.profile.survey_cap =
+        cap_random.draw_element({SurveyCap::kAboveFloor, SurveyCap::kAtFloor});
   const std::size_t depth = draw_topology(random, schedule);
   draw_timing(random, schedule, depth, options.breaks_limits);
   redraw_until(true, schedule, [&](Schedule& candidate) {

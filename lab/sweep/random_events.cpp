@@ -111,8 +111,10 @@ class EventGenerator {
     }
     draw_standing_queue(random_, schedule_, event_);
     if (const std::optional<double> window_s = schedule_.profile.floor_window_s) {
-      event_.duration_s =
-          *window_s * std::min(kMaxQueueShareOfWindow, random_.draw_uniform({0.1, 1.2}));
+      const double share = schedule_.profile.survey_cap == SurveyCap::kAtFloor
+                               ? random_.draw_rounded({0.5, 6})
+                               : std::min(kMaxQueueShareOfWindow, random_.draw_uniform({0.1, 1.2}));
+      event_.duration_s = *window_s * share;
     }
     if (random_.draw_bernoulli(0.15)) {
       event_.start_s = 0;
@@ -128,11 +130,13 @@ class EventGenerator {
     const ScheduleProfile& profile = schedule_.profile;
     draw_client();
     double down_ns = random_.draw_rounded({20, random_.draw_element({3000.0, 500'000.0})});
-    // A commissioned link declares its shortest route. A surveyed one must never shorten.
+    // A commissioned link declares its shortest route. A surveyed one must never shorten
+    // below its cap.
     if (profile.is_commissioned && random_.draw_bernoulli(0.3)) {
       down_ns = -std::min(down_ns, kMinFloorNs / 2);
     }
-    if (profile.floor_window_s) event_.duration_s.reset();
+    if (profile.floor_window_s && profile.survey_cap != SurveyCap::kAtFloor)
+      event_.duration_s.reset();
     double up_ns =
         random_.draw_bernoulli(0.7) ? down_ns : random_.draw_element({down_ns + 20, 0.0});
     if (random_.draw_bernoulli(0.5)) std::swap(down_ns, up_ns);

@@ -10,10 +10,18 @@
 
 namespace synctree::lab {
 
+/// Where the cap of each link's survey lies.
+enum class SurveyCap : std::uint8_t {
+  kNone,
+  kAboveFloor,  ///< The link has cooled by its allowance, so it needs the survey's assumptions.
+  kAtFloor,     ///< Queues may outlast the window, and the link may warm and cool again.
+};
+
 /// The choices that apply to a whole schedule.
 struct ScheduleProfile {
   bool uses_basic_keys = false;          ///< Only the scenario keys of release 0.4.0.
   std::optional<double> floor_window_s;  ///< Present if the links are surveyed.
+  SurveyCap survey_cap = SurveyCap::kNone;
   bool is_commissioned = false;
   bool is_authenticated = false;
   bool has_third_parties = false;

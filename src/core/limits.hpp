@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <optional>
 
 namespace synctree {
@@ -31,6 +32,15 @@ struct PathLimits {
   /// Declares that the link keeps its route, and that the round trip of its floors differs by at
   /// most this between any two times. A calibration then always applies.
   std::optional<double> max_round_trip_change_ns;
+  /// The survey may raise the floor above `min_round_trip_ns` by at most this. It only restricts
+  /// the survey, so no result rests on it.
+  std::optional<double> cooling_allowance_ns;
+
+  /// Returns the highest floor that a survey may give; infinite without `cooling_allowance_ns`.
+  [[nodiscard]] double get_survey_cap_ns() const {
+    return min_round_trip_ns.value_or(0) +
+           cooling_allowance_ns.value_or(std::numeric_limits<double>::infinity());
+  }
 
   friend bool operator==(const PathLimits&, const PathLimits&) = default;
 };

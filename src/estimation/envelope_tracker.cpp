@@ -336,9 +336,10 @@ void EnvelopeTracker::resolve_excesses(const Window& window) {
   const bool is_jitter = is_floor_hidden() && round_trip.value - lowest_ns <
                                                   kMaxQueueingSigmas * lowest_round_trip_.sigma;
   if (!is_jitter && now_s_ - no_excess_s_ > path_.floor_window_s.value_or(kDefaultFloorWindowS)) {
-    const double max_floor_ns = path_.floor_window_s || has_two_way_excess()
-                                    ? kInfinity
-                                    : path_.min_round_trip_ns.value_or(kInfinity);
+    const double max_floor_ns =
+        (path_.floor_window_s && !path_.cooling_allowance_ns) || has_two_way_excess()
+            ? kInfinity
+            : path_.min_round_trip_ns.value_or(kInfinity);
     lowest_ns = std::max(lowest_ns, std::min(max_floor_ns, round_trip.value));
     round_trips_ = {};
   }

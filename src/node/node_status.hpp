@@ -34,6 +34,7 @@ struct ParentStatus {
   std::optional<double> assumed_round_trip_ns;  ///< The declared or surveyed floor of the bound.
   std::optional<double> survey_progress;        ///< From 0 to 1; empty without `floor_window_s`.
   std::optional<double> floor_window_s;         ///< As declared.
+  std::optional<double> cooling_allowance_ns;   ///< As declared.
   bool floor_lowered = false;  ///< Alarm: round trips have refuted `min_round_trip_ns`.
   std::uint64_t exchange_count = 0;
   std::uint32_t oscillator_fault_count = 0;

@@ -119,6 +119,19 @@ double FloorSurvey::Survey::compute_floor_ns(double resolution_ns, bool covers_h
   return std::max(lowest_gap_ns - margin_ns, 0.0);
 }
 
+FloorSurvey::FloorSurvey(const DelayLimits& delays)
+    : path_(delays.get_path()),
+      window_s_(path_.floor_window_s.value_or(to_seconds(kHorizon))),
+      sample_error_ns_(delays.get_sample_error_ns()) {
+  set_cap(delays);
+}
+
+// The link scales a floor from the parent's clock to true time.
+void FloorSurvey::set_cap(const DelayLimits& delays) {
+  cap_ns_ = delays.get_path().get_survey_cap_ns() / delays.get_duration_scale();
+  floor_ns_ = std::min(floor_ns_, cap_ns_);
+}
+
 void FloorSurvey::visit_surveys(auto visit) {
   if (current_) visit(*current_);
   std::ranges::for_each(candidates_, visit);
@@ -250,7 +263,7 @@ SurveyEvent FloorSurvey::update_floor() {
   for (Survey& candidate : candidates_) {
     // A survey that lies above the current one is measuring a longer route. It is kept until its
     // tails have enough packets to confirm that.
-    const bool is_above = current_ && path_.floor_window_s &&
+    const bool is_above = current_ && path_.floor_window_s && floor_ns_ < cap_ns_ &&
                           std::min(candidate.compute_floor_ns(resolution_ns, false),
                                    candidate.lowest_unbiased_gap_ns) > current_->lowest_gap_ns;
     if (!is_above) {
@@ -294,13 +307,13 @@ SurveyEvent FloorSurvey::update_floor() {
 }
 
 double FloorSurvey::compute_floor_ns() const {
-  const double floor_ns =
-      current_ ? current_->compute_floor_ns(kResolutionShare * sample_error_ns_) : 0;
-  if (!stored_range_ns_) return floor_ns;
-  const Interval near_ns{stored_range_ns_->low, stored_range_ns_->high + kNearFloorNs};
-  return near_ns.widen(2 * sample_error_ns_).contains(lowest_gap_ns_)
-             ? std::max(floor_ns, std::min(near_ns.low, lowest_gap_ns_))
-             : floor_ns;
+  double floor_ns = current_ ? current_->compute_floor_ns(kResolutionShare * sample_error_ns_) : 0;
+  if (stored_range_ns_) {
+    const Interval near_ns{stored_range_ns_->low, stored_range_ns_->high + kNearFloorNs};
+    if (near_ns.widen(2 * sample_error_ns_).contains(lowest_gap_ns_))
+      floor_ns = std::max(floor_ns, std::min(near_ns.low, lowest_gap_ns_));
+  }
+  return std::min(floor_ns, cap_ns_);
 }
 
 double FloorSurvey::compute_candidate_floor_ns() const {
@@ -317,13 +330,17 @@ double FloorSurvey::compute_progress() const {
 }
 
 double FloorSurvey::compute_useful_rate_hz() const {
+  // At its cap, a survey only watches for a fall.
+  if (floor_ns_ >= cap_ns_) return 0;
   // More exchanges narrow a margin until it is of the order of the timestamp errors.
   const double min_margin_ns = 4 * sample_error_ns_;
   if (current_ && current_->lowest_gap_ns - floor_ns_ > min_margin_ns &&
       current_->exchange_count < kConvergedExchangeCount)
     return kInfinity;
   if (compute_progress() == 1) {
-    if (!path_.floor_window_s || queued_duration_s_ <= kRiseWindowShare * window_s_) return 0;
+    if (!path_.floor_window_s || std::isfinite(cap_ns_) ||
+        queued_duration_s_ <= kRiseWindowShare * window_s_)
+      return 0;
     if (queued_duration_s_ <= window_s_ / kCandidatesPerSurvey) {
       // Jitter alone also keeps the round trips from the floor for so short a time.
       const bool has_risen = std::ranges::any_of(

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "path/delay_limits.hpp"
 #include "path/delay_tail.hpp"
 #include "path/exchange_blocks.hpp"
 #include "proof/clock_set.hpp"
@@ -25,12 +26,12 @@ enum class SurveyEvent : std::uint8_t { kNone, kLongerRoute, kLoweredFloor, kRef
 
 class FloorSurvey {
  public:
-  /// `sample_error_ns` limits the timestamp errors of one packet. Without a window in `path`, the
-  /// survey takes at least a horizon, and never follows a longer route.
-  FloorSurvey(const PathLimits& path, double sample_error_ns)
-      : path_(path),
-        window_s_(path.floor_window_s.value_or(to_seconds(kHorizon))),
-        sample_error_ns_(sample_error_ns) {}
+  /// Without a declared window, the survey takes at least a horizon, and never follows a longer
+  /// route.
+  explicit FloorSurvey(const DelayLimits& delays);
+
+  /// Takes the cap of `delays`. It limits the floor from now on.
+  void set_cap(const DelayLimits& delays);
 
   /// `period` is the time between requests, and `limits` are those of the link's rate.
   [[nodiscard]] SurveyEvent add_exchange(const PerDirection<Sample>& samples, Duration period,
@@ -115,6 +116,7 @@ class FloorSurvey {
   PathLimits path_;
   double window_s_;
   double sample_error_ns_;
+  double cap_ns_ = kInfinity;
   double floor_ns_ = 0;
   double highest_floor_ns_ = 0;     ///< A floor can fall, but the set keeps its constraints.
   std::vector<Fall> recent_falls_;  ///< The oldest first.

@@ -45,8 +45,10 @@ void LinkBound::declare_path(const PathLimits& path, RouteCalibrations calibrati
   declared_floor_ns_ = path.min_round_trip_ns.value_or(0);
   if (!path.floor_window_s) {
     survey_.reset();
-  } else if (!survey_) {
-    survey_ = std::make_unique<FloorSurvey>(delays_.get_path(), delays_.get_sample_error_ns());
+  } else if (survey_) {
+    survey_->set_cap(delays_);
+  } else {
+    survey_ = std::make_unique<FloorSurvey>(delays_);
   }
   if (!path.max_asymmetry_change_ns) return;
   if (calibration_) {

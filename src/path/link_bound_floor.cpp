@@ -96,7 +96,7 @@ void LinkBound::restart_survey(double max_round_trip_ns) {
     max_floor_ns_ = max_round_trip_ns - 4 * delays_.get_sample_error_ns();
   const std::optional<Interval> shorter_range_ns =
       survey_ ? survey_->get_shorter_range_ns() : std::nullopt;
-  survey_ = std::make_unique<FloorSurvey>(delays_.get_path(), delays_.get_sample_error_ns());
+  survey_ = std::make_unique<FloorSurvey>(delays_);
   survey_->restore_range(shorter_range_ns);
   restart_surveyed_sets();
 }

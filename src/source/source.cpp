@@ -296,6 +296,7 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
   status.key_id = session_.get_key_id();
   status.local_priority = session_.get_config().local_priority;
   status.floor_window_s = session_.get_config().path.floor_window_s;
+  status.cooling_allowance_ns = session_.get_config().path.cooling_allowance_ns;
   if (const auto& reply = session_.get_link_reply()) status.identity = reply->identity;
   if (const auto& reply = session_.get_reply()) {
     status.third_party = reply->is_third_party;

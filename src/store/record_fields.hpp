@@ -45,7 +45,8 @@ SYNCTREE_DEFINE_FIELDS(Interval, low, high)
 SYNCTREE_DEFINE_FIELDS(OscillatorLimits, max_offset_ppb, max_drift_ppb_per_s, max_wander_ppb)
 SYNCTREE_DEFINE_FIELDS(TimeSetFields, anchor, origin, error_ns, rate_ppb, limits, assurance)
 SYNCTREE_DEFINE_FIELDS(PathLimits, max_asymmetry_ns, min_round_trip_ns, floor_window_s,
-                       max_correction_error_ppm, max_asymmetry_change_ns, max_round_trip_change_ns)
+                       max_correction_error_ppm, max_asymmetry_change_ns, max_round_trip_change_ns,
+                       cooling_allowance_ns)
 SYNCTREE_DEFINE_FIELDS(ThirdPartyLimits, max_error_ns, no_synctree_ancestor, tai_offset_s, clock,
                        holdover_budget_ns, max_steering_ppb)
 SYNCTREE_DEFINE_FIELDS(ParentDeclarations, source_key, interface_name, path, delay_asymmetry_ns,

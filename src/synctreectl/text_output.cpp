@@ -71,6 +71,7 @@ std::string format_authentication(const Json& status) {
 
 std::string format_survey_progress(const Json& source) {
   const Json ratio = source.value("survey_progress_ratio", Json());
+  if (ratio == 1 && !source.value("cooling_allowance_ns", Json()).is_null()) return "capped";
   return ratio.is_null() ? "-" : fmt::format("{}%", static_cast<int>(100 * ratio.get<double>()));
 }
 

@@ -104,6 +104,26 @@ TEST_F(CalibratedLinkTest, ChangeableRouteKeepsTheWidthThatItHadAfterASilence) {
   }
 }
 
+TEST_F(CalibratedLinkTest, LinkWithoutAWindowCalibratesALongerRouteAfterASilence) {
+  for (const Duration lengthening : {1200ns, 4000ns}) {
+    const double lengthening_ns = to_nanoseconds(lengthening);
+    SCOPED_TRACE(lengthening_ns);
+    const PerDirection<Duration> delays{50us, 50us + lengthening};
+    calibrate_link();
+    now_ += 40s;
+    EXPECT_LT(exchange_packets(100s, delays, true), 2 * lengthening_ns + 700);
+    const RouteCalibration route = link_.find_route_calibration().value();
+    // Both sets' errors, the timestamp errors and `max_asymmetry_change_ns` take 253 ns.
+    EXPECT_NEAR(route.min_delay_ns[kDownstream], 50'000 - lengthening_ns - 253, 1);
+    EXPECT_NEAR(route.min_delay_ns[kUpstream], 50'000 - 253, 1);
+    const double width_ns = exchange_packets(600s, delays);
+    // A larger excess over the floor could be a standing queue, which hides a reroute.
+    if (lengthening_ns > kNearFloorNs) continue;
+    EXPECT_NEAR(route.round_trip_ns.high, 100'000 + lengthening_ns, 70);
+    EXPECT_LT(width_ns, 2 * lengthening_ns + 700);
+  }
+}
+
 TEST_F(CalibratedLinkTest, DrainingQueueDoesNotHideAReroute) {
   calibrate_link();
   for (Duration queue = 8us; queue >= 0us; queue -= 10ns)

@@ -110,6 +110,8 @@ TEST(DaemonConfig, ErrorsNameTheLineAndKey) {
        "2: parent[0].address must be a unicast address"},
       {"role = 'radio'\nparent = [{address = '::1', max_asymmetry_ns = 40}]",
        "2: parent[0].max_asymmetry_ns requires min_round_trip_ns or floor_window_s"},
+      {"role = 'radio'\nparent = [{address = '::1', floor_window_s = 9, cooling_allowance_ns = 9}]",
+       "2: parent[0].cooling_allowance_ns requires min_round_trip_ns and floor_window_s"},
       {kRadio + "network.address = '::1'", "2: parent[0].address must have the IP version"},
       {kRadio + "network.address = '192.0.2.1'", "2: parent[0].address and port are this node's"},
       {kRadio + "rate = 1", "3: unknown key rate"},

@@ -173,6 +173,20 @@ TEST(DeclaredLimits, EachWindowNeedsFivePercentWithoutAQueue) {
       IsEmpty());
 }
 
+TEST(DeclaredLimits, ACappedSurveyNeedsItsAssumptionsOnlyBelowItsCap) {
+  const auto format_limits = [](int allowance_ns) {
+    return fmt::format("{}, min_round_trip_ns = 9800, cooling_allowance_ns = {}", kSurveyedLimits,
+                       allowance_ns);
+  };
+  const std::string queue = R"(action = "set_burst", burst_up = "constant", duration_s = 96)";
+  EXPECT_THAT(find_queue_limits(format_limits(200), queue), IsEmpty());
+  EXPECT_THAT(find_queue_limits(format_limits(201), queue),
+              match_only_limit("link.wire.declared.floor_window_s", 101, "standing queues"));
+  EXPECT_THAT(find_shift_limits(format_limits(200), "down_ns = 1000, duration_s = 9"), IsEmpty());
+  EXPECT_THAT(find_shift_limits(format_limits(200), "down_ns = -5, up_ns = -5"),
+              match_only_limit("link.wire.survey.route_shortening_ns", 10, "shift_delay at 7 s"));
+}
+
 TEST(DeclaredLimits, ASurveyNeedsUnqueuedPacketsOrALimitedTailExponent) {
   const auto find_tail_limits = [](std::string_view jitter) {
     return find_limits(

@@ -34,6 +34,17 @@ TEST(PathLimits, ProportionalSlackScalesWithTheRoundTrip) {
               0.9 * 2 * (5000 + 8 * (kEventMessageSize - 44)) - 50, 1e-6);
 }
 
+TEST(PathLimits, CappedSurveyMayTakeBackOnlyTheProportionalSlack) {
+  const PathLimits limits = get_limits(
+      {.settings = "commissioned = true\nround_trip_slack_ns = 81\nround_trip_slack_ppm = 160",
+       .link = std::string(kSurveyedLink) + "\ncommissioning = 'capped_survey'"},
+      kRadioNode, kFirstRelayNode);
+  const double round_trip_ns = 2 * (5000 + 8 * (kEventMessageSize - 44));
+  EXPECT_EQ(limits.floor_window_s, 60);
+  EXPECT_NEAR(limits.cooling_allowance_ns.value(), 160e-6 * round_trip_ns, 1e-6);
+  EXPECT_NEAR(limits.get_survey_cap_ns(), round_trip_ns - 81, 1e-6);
+}
+
 TEST(PathLimits, CommissioningSkipsALinkWithoutAnAsymmetryLimit) {
   EXPECT_EQ(get_limits({.settings = "commissioned = true"}, kRadioNode, kFirstRelayNode),
             PathLimits{});

@@ -101,6 +101,9 @@ PathLimits read_path_limits(const TomlTable& table) {
       table.get_number("max_correction_error_ppm", path.max_correction_error_ppm, {0, 1e6});
   path.max_asymmetry_change_ns = table.find_number("max_asymmetry_change_ns", kNanosecondRange);
   path.max_round_trip_change_ns = table.find_number("max_round_trip_change_ns", kNanosecondRange);
+  path.cooling_allowance_ns = table.find_number("cooling_allowance_ns", kNanosecondRange);
+  if (path.cooling_allowance_ns && !(path.min_round_trip_ns && path.floor_window_s))
+    table.throw_error("cooling_allowance_ns", "requires min_round_trip_ns and floor_window_s");
   for (const char* key : {"max_asymmetry_ns", "max_asymmetry_change_ns"}) {
     if (!table.find_value(key) || path.min_round_trip_ns || path.floor_window_s) continue;
     table.throw_error(key,

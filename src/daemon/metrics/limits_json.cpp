@@ -15,6 +15,7 @@ Json encode_parent_limits(const ParentConfig& parent) {
   for (const auto& [key, value] : {std::pair{"max_asymmetry_ns", path.max_asymmetry_ns},
                                    {"min_round_trip_ns", path.min_round_trip_ns},
                                    {"floor_window_s", path.floor_window_s},
+                                   {"cooling_allowance_ns", path.cooling_allowance_ns},
                                    {"max_asymmetry_change_ns", path.max_asymmetry_change_ns},
                                    {"max_round_trip_change_ns", path.max_round_trip_change_ns}}) {
     if (value) limits[key] = *value;

@@ -90,6 +90,7 @@ Json encode_source(const ParentStatus& parent) {
           {"max_asymmetry_to_declare_ns", encode_number(max_asymmetry_ns)},
           {"survey_progress_ratio", encode_number(parent.survey_progress)},
           {"floor_window_s", encode_number(parent.floor_window_s)},
+          {"cooling_allowance_ns", encode_number(parent.cooling_allowance_ns)},
           {"floor_lowered", parent.floor_lowered},
           {"exchange_count", parent.exchange_count},
           {"oscillator_fault_count", parent.oscillator_fault_count},
