@@ -18,4 +18,11 @@ A store of 2 sources has 3.2 KB and takes 6.5 µs of CPU; that of 16 takes 36 µ
 
 The state file keeps version 1. Its evidence moved to the section `integrity`, so 0.7.0 still reads the surveys and calibrations after a rollback.
 
-The files `.reset`, `.clients`, the subscribers and the check of the pulses' second are still separate. Their loss only delays a lock or a notification.
+## The small files
+
+`.reset`, `.second` and `.subscribers` last one boot, so each became a section of the page's file, with two slots of its own. One shared record would have
+been rewritten with every checkpoint, and would have tied three components to the checkpoint's codec. The sections keep their bytes, so the migration is one
+function that moves a file into a section. That removed three copies of the code that opens, checks and replaces a file.
+
+Two files stay apart. `.pulses` belongs to the feeder, which is another process. `state.json.clients` must outlast a power cut but not a restore from a backup, changes
+whenever a standard client arrives, and can have megabytes. As a section of the state file, each arrival would rewrite the calibrations, and a full disk would lose those first. Its loss only delays a lock.

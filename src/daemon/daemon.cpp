@@ -134,10 +134,11 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
   if (config_.node.role != Role::kRadio)
     lost_grant_canceller_.emplace(loop_, runtime_, config_.state_file_path + ".clients");
   if (!config_.management_socket_path.empty()) {
-    management_socket_.emplace(loop_, config_.management_socket_path, [this] {
-      return ManagedNode{config_.node, get_node_status(), config_.runtime.interface_name,
-                         runtime_.find_phc_index(), config_.runtime.steer_phc};
-    });
+    management_socket_.emplace(
+        loop_, config_.management_socket_path, runtime_.get_page_writer().get_file(), [this] {
+          return ManagedNode{config_.node, get_node_status(), config_.runtime.interface_name,
+                             runtime_.find_phc_index(), config_.runtime.steer_phc};
+        });
   }
   if (!config_.chrony_socket_path.empty()) {
     chrony_output_.emplace(loop_, runtime_, config_.chrony_socket_path);

@@ -200,14 +200,15 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                                       OscillatorTime now) const override {
     return !phc_output_ || phc_output_->is_locked(record, now);
   }
-  [[nodiscard]] std::optional<CheckpointRecord> load_checkpoint() const {
-    const std::string& data = page_writer_.get_appendix();
+  [[nodiscard]] std::optional<CheckpointRecord> load_checkpoint() {
+    const std::string& data = page_writer_.get_file().get_section(PageSection::kCheckpoint);
     return data.empty() ? load_released_checkpoint(released_checkpoint_path_)
                         : decode_checkpoint(data);
   }
   void store_checkpoint(const CheckpointRecord& record) override {
-    const bool is_first_record = page_writer_.get_appendix().empty();
-    page_writer_.store_appendix(encode_checkpoint(record));
+    PageFile& file = page_writer_.get_file();
+    const bool is_first_record = file.get_section(PageSection::kCheckpoint).empty();
+    file.store_section(PageSection::kCheckpoint, encode_checkpoint(record));
     if (is_first_record) unlink(released_checkpoint_path_.c_str());
     if (checkpoint_callback_) checkpoint_callback_(record);
   }

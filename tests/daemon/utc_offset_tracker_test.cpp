@@ -191,16 +191,19 @@ TEST_P(UtcOffset, AStepAtAnotherTimeIsNotALeap) {
   }
 }
 
+// Without a report, the step back may be a wrong second after a true leap second.
 TEST_P(UtcOffset, FalseLeapEndsWhenTheClockStepsBack) {
   for (const bool has_report : {false, true}) {
-    restart_daemon();
-    const UtcReport report = has_report ? make_report(37) : UtcReport{};
-    step = 0s;
-    add_sample(-20s, report);
-    step = leap_s * 1s;
-    EXPECT_EQ(add_sample(1s, report), new_offset_s);
-    step = 0s;
-    EXPECT_EQ(add_sample(20s, report), has_report ? 37 : kUnknown);
+    for (const Duration delay : {2s, 20s, 7200s}) {
+      restart_daemon();
+      const UtcReport report = has_report ? make_report(37) : UtcReport{};
+      for (Duration time = -20s; time < delay + 60s; time += 1s) {
+        step = time >= 0s && time < delay ? leap_s * 1s : 0s;
+        const bool is_known = time < delay || (has_report && time >= kMaxUtcReportAge);
+        ASSERT_EQ(add_sample(time, report), is_known ? 37 + step / 1s : kUnknown)
+            << to_seconds(time) << " of " << to_seconds(delay);
+      }
+    }
   }
 }
 

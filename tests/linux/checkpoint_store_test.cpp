@@ -6,6 +6,7 @@
 #include "clock/page/page_file.hpp"
 #include "store/checkpoint_codec.hpp"
 #include "store/released_checkpoint.hpp"
+#include "util/file_writer.hpp"
 
 namespace synctree {
 namespace {
@@ -65,12 +66,14 @@ class PageAppendixTest : public testing::Test {
   void SetUp() override {
     std::filesystem::create_directory(directory);
     file.emplace(path).publish_contents(ClockPage{});
-    file->store_appendix("older");
-    file->store_appendix("newer");
+    file->store_section(PageSection::kCheckpoint, "older");
+    file->store_section(PageSection::kCheckpoint, "newer");
   }
   void TearDown() override { std::filesystem::remove_all(directory); }
 
-  std::string reopen_file() { return file.emplace(path).get_appendix(); }
+  std::string reopen_file(PageSection section = PageSection::kCheckpoint) {
+    return file.emplace(path).get_section(section);
+  }
 
   std::filesystem::path directory = testing::TempDir() + "appendix-" + std::to_string(::getpid());
   std::filesystem::path path = directory / "clock";
@@ -83,14 +86,34 @@ TEST_F(PageAppendixTest, ReplacementOfADeletedPageHasTheData) {
   EXPECT_EQ(reopen_file(), "newer");
 }
 
+TEST_F(PageAppendixTest, FailedWriteOfALaterSectionKeepsTheCheckpoint) {
+  file.value().store_section(PageSection::kLostTime, "lost");
+  file.value().store_section(PageSection::kSubscribers, "outdated");
+  file.value().store_section(PageSection::kSubscribers, std::string(PageAppendix::kSlotSize, 'x'));
+  EXPECT_EQ(reopen_file(), "newer");
+  EXPECT_EQ(reopen_file(PageSection::kLostTime), "lost");
+  EXPECT_EQ(reopen_file(PageSection::kSubscribers), "");
+}
+
+TEST_F(PageAppendixTest, ImportsAndRemovesAFileOfRelease070) {
+  const std::filesystem::path released_path = directory / "control.second";
+  for (const std::string text : {"1 2 37 0", ""}) {
+    write_file(released_path, text);
+    file.value().import_section(PageSection::kSecondVerdict, released_path);
+    EXPECT_FALSE(std::filesystem::exists(released_path));
+    file.value().import_section(PageSection::kSecondVerdict, released_path);
+    EXPECT_EQ(reopen_file(PageSection::kSecondVerdict), text + '\n');
+  }
+}
+
 TEST_F(PageAppendixTest, UnfinishedWriteLeavesThePreviousData) {
-  file.value().store_appendix("unfinished");
+  file.value().store_section(PageSection::kCheckpoint, "unfinished");
   std::filesystem::resize_file(path, std::filesystem::file_size(path) - 1);
   EXPECT_EQ(reopen_file(), "newer");
 }
 
 TEST_F(PageAppendixTest, FailedWriteLeavesNoOutdatedData) {
-  file.value().store_appendix(std::string(PageAppendix::kSlotSize, 'x'));
+  file.value().store_section(PageSection::kCheckpoint, std::string(PageAppendix::kSlotSize, 'x'));
   EXPECT_EQ(reopen_file(), "");
 }
 

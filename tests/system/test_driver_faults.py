@@ -13,6 +13,7 @@ import pytest
 
 from harness import EVENT_PORT, SYNCTREED, allocate_address, run_command, wait_until
 from mock_kernel import MockKernel
+from page_sections import compute_section_offset
 from ptp_messages import (
     ANNOUNCE,
     DELAY_REQ,
@@ -114,8 +115,8 @@ def test_reset_clock_ends_a_long_wait_after_a_reset(kernel, grandmaster, relay):
     kernel.driver.phc_offset_ns = 10**9
     relay.wait_for_events("oscillator_reset")
     relay.stop()
-    (relay.directory / "clock.reset").unlink()
     with relay.page_path.open("r+b") as file:
+        file.truncate(compute_section_offset("lost_time"))
         file.seek(4096 - 8)  # The page ends with the bound of the lost clock.
         file.write(struct.pack("d", 1e9))
     grandmaster.start()

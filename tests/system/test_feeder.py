@@ -17,6 +17,7 @@ from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, SYNCTREECTL, SYNCTREED, U
 from harness import run_command, wait_until
 from mock_kernel import MockKernel, make_adjtimex_prefix
 from monitoring import METRICS_PORT, enable_metrics, fetch_http
+from page_sections import read_section
 
 GPSD_FIX = {"class": "TPV", "mode": 3}
 # gpsd has no PPS input on a pseudo-terminal, so this filter adds a pulse after each position.
@@ -202,8 +203,10 @@ def test_only_a_confirmed_second_outlasts_a_restart(
     daemon.stop()
     if is_same_second:
         # The system clock cannot move back, so the receiver, the PHC and the stored offset advance.
+        # The edited verdict is written as release 0.7.0 did, and the next start imports it.
+        verdict = read_section(daemon.page_path, "second_verdict").decode()
+        time_ns, offset_ns, other_fields = verdict.split(maxsplit=2)
         path = Path(f"{daemon.socket_path}.second")
-        time_ns, offset_ns, other_fields = path.read_text().split(maxsplit=2)
         path.write_text(f"{time_ns} {int(offset_ns) + 2 * 10**9} {other_fields}")
     start_with_ntp(network, daemon, receiver, namespace_prefix, 2)
     log_path = start_logged_ts2phc(network, daemon, receiver, namespace_prefix)

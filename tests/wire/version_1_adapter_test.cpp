@@ -66,5 +66,19 @@ TEST(Version1Adapter, DenialCarriesOnlyARevocation) {
   }
 }
 
+TEST(Version1Adapter, RevocationItemHasTheReleasedLayout) {
+  Message grant = make_messages().at("grant");
+  grant.session.value().has_version_2 = false;
+  const Bytes plain = encode_bytes(grant);
+  grant.premises = make_premises(5, 0, 0, false);
+  const Bytes bytes = encode_bytes(grant);
+  // The count, no shift, and a radius of 256 s.
+  EXPECT_EQ(Bytes(bytes.begin() + std::ssize(plain), bytes.end()),
+            parse_hex("8000 0010 025354 010007 05 00 424DCD6500000000"));
+  Message decoded;
+  ASSERT_TRUE(decode_message(bytes, decoded));
+  EXPECT_EQ(decoded.premises, grant.premises);
+}
+
 }  // namespace
 }  // namespace synctree::samples

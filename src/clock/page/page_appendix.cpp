@@ -19,8 +19,9 @@ struct SlotHeader {
 
 constexpr std::size_t kMaxDataSize = PageAppendix::kSlotSize - sizeof(SlotHeader);
 
-off_t compute_slot_offset(std::uint64_t generation) {
-  return static_cast<off_t>(PageAppendix::kOffset + generation % 2 * PageAppendix::kSlotSize);
+off_t compute_slot_offset(std::size_t section_index, std::uint64_t generation) {
+  return static_cast<off_t>(PageAppendix::kOffset +
+                            (2 * section_index + generation % 2) * PageAppendix::kSlotSize);
 }
 
 std::uint64_t compute_checksum(std::uint64_t generation, const std::string& data) {
@@ -35,40 +36,45 @@ std::uint64_t compute_checksum(std::uint64_t generation, const std::string& data
 
 }  // namespace
 
-void PageAppendix::load_data(const FileDescriptor& file) {
-  for (const std::uint64_t slot_index : {0, 1}) {
-    const off_t offset = compute_slot_offset(slot_index);
+void PageAppendix::load_sections(const FileDescriptor& file) {
+  for (std::size_t slot_index = 0; slot_index < 2 * sections_.size(); ++slot_index) {
+    Section& section = sections_[slot_index / 2];
+    const off_t offset = compute_slot_offset(slot_index / 2, slot_index);
     SlotHeader header;
     if (pread(file.get(), &header, sizeof header, offset) != sizeof header ||
-        header.size > kMaxDataSize || header.generation <= generation_)
+        header.size > kMaxDataSize || header.generation <= section.generation)
       continue;
     std::string data(header.size, '\0');
-    if (pread(file.get(), data.data(), data.size(), offset + off_t{sizeof header}) !=
-            std::ssize(data) ||
-        header.checksum != compute_checksum(header.generation, data))
-      continue;
-    generation_ = header.generation;
-    data_ = std::move(data);
+    if (pread(file.get(), data.data(), data.size(), offset + off_t{sizeof header}) ==
+            std::ssize(data) &&
+        header.checksum == compute_checksum(header.generation, data))
+      section = {header.generation, std::move(data)};
   }
 }
 
-void PageAppendix::store_data(const FileDescriptor& file, std::string data) {
-  ++generation_;
-  data_ = std::move(data);
-  copy_data(file);
+void PageAppendix::store_section(const FileDescriptor& file, PageSection section,
+                                 std::string data) {
+  const auto index = static_cast<std::size_t>(section);
+  sections_[index] = {sections_[index].generation + 1, std::move(data)};
+  write_section(file, index);
 }
 
-void PageAppendix::copy_data(const FileDescriptor& file) const {
-  if (data_.empty()) return;
-  SlotHeader header{generation_, data_.size(), compute_checksum(generation_, data_)};
+void PageAppendix::copy_sections(const FileDescriptor& file) const {
+  for (std::size_t index = 0; index < sections_.size(); ++index) write_section(file, index);
+}
+
+void PageAppendix::write_section(const FileDescriptor& file, std::size_t index) const {
+  const auto& [generation, data] = sections_[index];
+  if (data.empty()) return;
+  SlotHeader header{generation, data.size(), compute_checksum(generation, data)};
   const std::array<iovec, 2> parts{
-      {{&header, sizeof header}, {const_cast<char*>(data_.data()), data_.size()}}};
-  if (data_.size() <= kMaxDataSize &&
-      pwritev(file.get(), parts.data(), parts.size(), compute_slot_offset(generation_)) ==
-          off_t{sizeof header} + std::ssize(data_))
+      {{&header, sizeof header}, {const_cast<char*>(data.data()), data.size()}}};
+  if (data.size() <= kMaxDataSize &&
+      pwritev(file.get(), parts.data(), parts.size(), compute_slot_offset(index, generation)) ==
+          off_t{sizeof header} + std::ssize(data))
     return;
   // A start would trust the outdated data of the other slot.
-  std::ignore = ftruncate(file.get(), kOffset);
+  std::ignore = ftruncate(file.get(), compute_slot_offset(index, 0));
 }
 
 }  // namespace synctree

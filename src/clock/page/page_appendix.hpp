@@ -2,6 +2,7 @@
 // snapshot of the file therefore takes both or neither.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 
@@ -9,23 +10,35 @@
 
 namespace synctree {
 
-/// Writes alternate between two slots, so a crash during one leaves the previous data.
+/// In the order of the file. A failed write discards its section and all later ones.
+enum class PageSection : std::uint8_t { kCheckpoint, kLostTime, kSecondVerdict, kSubscribers };
+
+/// A section's writes alternate between two slots, so a crash during one leaves the previous data.
 class PageAppendix {
  public:
   static constexpr std::size_t kOffset = std::size_t{1} << 16;
   static constexpr std::size_t kSlotSize = std::size_t{1} << 20;
 
-  /// Takes the newest intact data of `file`, if it has any.
-  void load_data(const FileDescriptor& file);
-  /// Replaces the data. If it cannot be written, `file` has none afterwards.
-  void store_data(const FileDescriptor& file, std::string data);
+  /// Takes the newest intact data of each section of `file`.
+  void load_sections(const FileDescriptor& file);
+  /// Replaces the data of `section`. If it cannot be written, `file` has none afterwards.
+  void store_section(const FileDescriptor& file, PageSection section, std::string data);
   /// Writes the present data to a new `file`.
-  void copy_data(const FileDescriptor& file) const;
-  [[nodiscard]] const std::string& get_data() const { return data_; }
+  void copy_sections(const FileDescriptor& file) const;
+  /// Empty if the section has no data.
+  [[nodiscard]] const std::string& get_section(PageSection section) const {
+    return sections_[static_cast<std::size_t>(section)].data;
+  }
 
  private:
-  std::uint64_t generation_ = 0;
-  std::string data_;
+  struct Section {
+    std::uint64_t generation = 0;
+    std::string data;
+  };
+
+  void write_section(const FileDescriptor& file, std::size_t index) const;
+
+  std::array<Section, static_cast<std::size_t>(PageSection::kSubscribers) + 1> sections_;
 };
 
 }  // namespace synctree

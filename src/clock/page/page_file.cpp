@@ -9,6 +9,7 @@
 
 #include "clock/page/truncation_guard.hpp"
 #include "util/file_writer.hpp"
+#include "util/input_file.hpp"
 #include "util/path_lock.hpp"
 
 namespace synctree {
@@ -26,8 +27,8 @@ static_assert(sizeof(ClockPage) <= PageAppendix::kOffset);
 
 bool has_appendix(const fs::path& path) {
   PageAppendix appendix;
-  appendix.load_data(open_file(path, O_RDONLY));
-  return !appendix.get_data().empty();
+  appendix.load_sections(open_file(path, O_RDONLY));
+  return !appendix.get_section(PageSection::kCheckpoint).empty();
 }
 
 /// Returns whether `path` is absent, or a page that is possibly truncated or zeroed.
@@ -73,7 +74,7 @@ PageFile::PageFile(const fs::path& path)
       page_(map_writable_clock_page(path_.c_str())) {
   if (page_) {
     file_ = open_locked_file(path_);
-    appendix_.load_data(file_);
+    appendix_.load_sections(file_);
   } else if (errno != ENOENT && errno != EBADMSG && errno != EPROTONOSUPPORT) {
     throw_page_error("open", path_);
   }
@@ -102,7 +103,7 @@ void PageFile::publish_contents(const ClockPage& contents) {
   fs::permissions(temporary_path, fs::perms::owner_read | fs::perms::owner_write |
                                       fs::perms::group_read | fs::perms::others_read);
   FileDescriptor file = open_locked_file(temporary_path);
-  appendix_.copy_data(file);
+  appendix_.copy_sections(file);
   // A crash after the rename must not leave readers on a page that nobody will update.
   if (is_same_file(file_, path_)) page_->records.retire();
   if (std::error_code error; !page_ && fs::file_size(path_, error) < sizeof(ClockPage)) {
@@ -120,6 +121,16 @@ void PageFile::detach_file(const ClockPage& contents) {
   void* const address = map_memory(-1, path_);
   std::memcpy(address, &contents, sizeof contents);
   replace_mapping(address, {});
+}
+
+void PageFile::import_section(PageSection section, const std::string& path) try {
+  if (access(path.c_str(), F_OK) != 0) return;
+  reject_special_file(path);
+  // The line end distinguishes an empty file from none.
+  store_section(section, read_input_file(path, PageAppendix::kSlotSize / 2) + '\n');
+  unlink(path.c_str());
+} catch (const InputError&) {
+  return;  // Release 0.7.0 ignored such a file too.
 }
 
 void PageFile::notify_monitors() const { futimens(file_.get(), nullptr); }

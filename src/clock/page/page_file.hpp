@@ -31,9 +31,15 @@ class PageFile {
   void publish_contents(const ClockPage& contents);
   /// Maps private memory with `contents` in place of a damaged file, and retires that file.
   void detach_file(const ClockPage& contents);
-  /// The data of `store_appendix`, which each new file receives too. Neither function throws.
-  [[nodiscard]] const std::string& get_appendix() const { return appendix_.get_data(); }
-  void store_appendix(std::string data) { appendix_.store_data(file_, std::move(data)); }
+  /// The data of `store_section`, which each new file receives too. These three do not throw.
+  [[nodiscard]] const std::string& get_section(PageSection section) const {
+    return appendix_.get_section(section);
+  }
+  void store_section(PageSection section, std::string data) {
+    appendix_.store_section(file_, section, std::move(data));
+  }
+  /// Moves the file at `path`, in which release 0.7.0 kept the data of `section`, into the section.
+  void import_section(PageSection section, const std::string& path);
   /// Updates the file's timestamps, which readers watch with inotify. It does not throw.
   void notify_monitors() const;
 

@@ -9,7 +9,7 @@
 #include <system_error>
 #include <utility>
 
-#include "clock/page/lost_time_file.hpp"
+#include "clock/page/lost_time_codec.hpp"
 #include "clock/page/oscillator_check.hpp"
 #include "clock/page/step_detector.hpp"
 #include "clock/page_sample.hpp"
@@ -76,7 +76,6 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
                        const std::function<OscillatorTime()>& read_clock, JumpThresholds thresholds,
                        bool has_run_before, bool shares_mirror)
     : read_clock_(read_clock),
-      lost_time_path_(path.string() + ".reset"),
       monitor_(thresholds, {}),
       file_(path),
       page_(file_.get_page()),
@@ -97,8 +96,10 @@ PageWriter::PageWriter(const fs::path& path, OscillatorKind kind, std::string_vi
     file_.publish_contents(*backup_);
     page_ = file_.get_page();
   }
+  file_.import_section(PageSection::kLostTime, path.string() + ".reset");
   monitor_ = {thresholds, backup_->forecasts.load_forecast().value_or(OffsetForecast{}),
-              backup_->lost_clock, load_lost_time(lost_time_path_, backup_->lost_clock)};
+              backup_->lost_clock,
+              decode_lost_time(file_.get_section(PageSection::kLostTime), backup_->lost_clock)};
   if (get_record().has_locked && backup_->reset_detector.accepts_record(get_record())) allow_step();
   const OscillatorCheck check = check_oscillator();
   if (check.is_reset || !backup_->reset_detector.accepts_record(get_record())) {
@@ -233,7 +234,7 @@ OscillatorCheck PageWriter::update_offset(bool is_reset) {
       monitor_.update_offset(offset, record, is_reset || backup_->reset_detector.is_jump(offset),
                              backup_->adjustments.get_newest_segment().get_clearable_ppb());
   if (const auto& time = monitor_.get_lost_time(); time && check.is_reset)
-    store_lost_time(lost_time_path_, monitor_.get_lost_clock(), *time);
+    file_.store_section(PageSection::kLostTime, encode_lost_time(monitor_.get_lost_clock(), *time));
   for (ClockPage* page : {page_, backup_.get()}) {
     page->reset_detector.update_offset(offset, record, check.is_reset);
     page->forecasts.store_forecast(monitor_.get_forecast());

@@ -51,9 +51,8 @@ class PageWriter final : public ClockPublisher {
   /// Returns the writer's own copy of the page.
   [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
 
-  /// See `PageAppendix`.
-  [[nodiscard]] const std::string& get_appendix() const { return file_.get_appendix(); }
-  void store_appendix(std::string data) { file_.store_appendix(std::move(data)); }
+  /// For the sections of its appendix.
+  [[nodiscard]] PageFile& get_file() { return file_; }
 
   /// If the file is deleted, replaced or damaged, publishes the page in a new one and returns true.
   /// The clock continues without a step. Throws `std::runtime_error` on failure.
@@ -70,7 +69,6 @@ class PageWriter final : public ClockPublisher {
   void start_next_epoch();
 
   std::function<OscillatorTime()> read_clock_;
-  std::filesystem::path lost_time_path_;
   OscillatorMonitor monitor_;
   OscillatorCheck unreported_check_;  ///< What the constructor found.
   bool has_refused_lock_ = false;

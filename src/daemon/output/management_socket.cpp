@@ -40,18 +40,16 @@ void log_failure(const std::exception& error) {
 
 }  // namespace
 
-ManagementSocket::ManagementSocket(EventLoop& loop, const std::string& path, NodeReader read_node)
+ManagementSocket::ManagementSocket(EventLoop& loop, const std::string& path, PageFile& page_file,
+                                   NodeReader read_node)
     : loop_(loop),
-      subscriber_file_path_(path + ".subscribers"),
-      file_(loop, SOCK_DGRAM, path, "management socket",
-            [this] {
-              bind_socket();
-              save_subscribers();
-            }),
+      page_file_(page_file),
+      file_(loop, SOCK_DGRAM, path, "management socket", [this] { bind_socket(); }),
       read_node_(std::move(read_node)),
       node_config_(read_node_().config),
-      subscribers_(load_subscribers(subscriber_file_path_)),
       notification_timer_(loop, [this] { poll_port_state(); }) {
+  page_file.import_section(PageSection::kSubscribers, path + ".subscribers");
+  subscribers_ = decode_subscribers(page_file.get_section(PageSection::kSubscribers));
   // The watchdog of a process that has just died may still hold the socket.
   const UnixAddress address(path);
   const std::string address_bytes(reinterpret_cast<const char*>(address.get()), UnixAddress::kSize);
@@ -129,16 +127,8 @@ bool ManagementSocket::update_subscription(const std::string& address,
     subscriber.events = subscription.events;
     subscriber.expiry = read_monotonic_time() + subscription.duration;
   }
-  save_subscribers();
+  page_file_.store_section(PageSection::kSubscribers, encode_subscribers(subscribers_));
   return true;
-}
-
-void ManagementSocket::save_subscribers() const {
-  try {
-    store_subscribers(subscriber_file_path_, subscribers_);
-  } catch (const std::system_error& error) {
-    log_failure(error);
-  }
 }
 
 void ManagementSocket::poll_port_state() {

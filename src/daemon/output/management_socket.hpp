@@ -4,7 +4,8 @@
 #include <functional>
 #include <string>
 
-#include "daemon/output/subscriber_file.hpp"
+#include "clock/page/page_file.hpp"
+#include "daemon/output/subscriber_table.hpp"
 #include "daemon/output/subscriber_watchdog.hpp"
 #include "daemon/socket_file.hpp"
 #include "linux/loop/event_loop.hpp"
@@ -17,8 +18,9 @@ class ManagementSocket {
  public:
   using NodeReader = std::function<ManagedNode()>;
 
-  /// `loop` and the node's configuration must outlive the socket.
-  ManagementSocket(EventLoop& loop, const std::string& path, NodeReader read_node);
+  /// `loop`, `page_file` and the node's configuration must outlive the socket.
+  ManagementSocket(EventLoop& loop, const std::string& path, PageFile& page_file,
+                   NodeReader read_node);
   ManagementSocket(const ManagementSocket&) = delete;
   ManagementSocket& operator=(const ManagementSocket&) = delete;
   /// Notifies the subscribers of `PortState::kListening`.
@@ -35,14 +37,13 @@ class ManagementSocket {
   bool answer_request(const FileDescriptor& receiver);
   [[nodiscard]] bool update_subscription(const std::string& address,
                                          const Subscription& subscription);
-  void save_subscribers() const;
   void update_watchdog();
   void notify_subscribers(const ManagedNode& node);
   /// `address` holds the bytes of a `sockaddr_un`. Returns whether the datagram was queued.
   bool send_datagram(const std::string& address, std::span<const std::uint8_t> payload);
 
   EventLoop& loop_;
-  std::string subscriber_file_path_;
+  PageFile& page_file_;
   SocketFile file_;
   NodeReader read_node_;
   const NodeConfig& node_config_;

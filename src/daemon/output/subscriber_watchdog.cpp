@@ -9,7 +9,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "daemon/output/subscriber_file.hpp"
+#include "daemon/output/subscriber_table.hpp"
 #include "ptp/wire/source_status.hpp"
 
 namespace synctree {

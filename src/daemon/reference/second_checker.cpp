@@ -38,7 +38,7 @@ void SecondChecker::update_system_offset(Duration tai_time, const TimeProperties
   if (abs(raw_offset - std::exchange(raw_tai_offset_, raw_offset)) >= kMinStepOffset &&
       system_offset_ == 0s)
     system_offset_.reset();
-  const auto stored = verdict_file_.take_verdict(raw_offset, properties.current_utc_offset);
+  const auto stored = verdict_store_.take_verdict(raw_offset, properties.current_utc_offset);
   if (steers_system_clock() || !properties.current_utc_offset_valid) return;
   if (stored) system_offset_ = stored;
   if (system_offset_ == 0s) return;
@@ -70,7 +70,7 @@ void SecondChecker::check_node_second(Duration pulse_offset) {
 }
 
 void SecondChecker::check_holdover_second() {
-  if (!verdict_file_.has_unconfirmed_pulses() || node_offset_ == 0s || steers_system_clock() ||
+  if (!verdict_store_.has_unconfirmed_pulses() || node_offset_ == 0s || steers_system_clock() ||
       read_monotonic_time() < second_check_time_ + kPulseTimeout ||
       !read_kernel_status(to_nanoseconds(kMaxKernelError)))
     return;
@@ -97,7 +97,7 @@ void SecondChecker::check_second(Duration tai_time, const TimeProperties& proper
   const auto previous_offset = system_offset_;
   update_system_offset(tai_time, properties);
   if (has_system_clock_moved && system_offset_ == 0s) system_offset_.reset();
-  verdict_file_.store_verdict(system_offset_, raw_tai_offset_, properties.current_utc_offset);
+  verdict_store_.store_verdict(system_offset_, raw_tai_offset_, properties.current_utc_offset);
   if (const auto offset = system_offset_.value_or(0s); offset != 0s) {
     if (system_offset_ != previous_offset) check_node_second(offset);
     lease_keeper_.end_lease({.measured_offset = offset});

@@ -1,9 +1,10 @@
 // Compares the whole seconds of a receiver with those of a synchronized system clock.
 #pragma once
 
+#include "clock/page/page_writer.hpp"
 #include "daemon/control/reference_client.hpp"
 #include "daemon/reference/lease_keeper.hpp"
-#include "daemon/reference/second_verdict_file.hpp"
+#include "daemon/reference/second_verdict_store.hpp"
 
 namespace synctree {
 
@@ -18,7 +19,7 @@ class SecondChecker {
       : runtime_(runtime),
         config_(config),
         lease_keeper_(lease_keeper),
-        verdict_file_(config.control_socket_path) {}
+        verdict_store_(runtime.get_page_writer().get_file(), config.control_socket_path) {}
 
   /// Throws `ControlError`, and revokes the lease, if the system clock refutes the second of the
   /// present `tai_time`, or if that `is_doubtful` and unconfirmed.
@@ -42,7 +43,7 @@ class SecondChecker {
   NodeRuntime& runtime_;
   const DaemonConfig& config_;
   LeaseKeeper& lease_keeper_;
-  SecondVerdictFile verdict_file_;
+  SecondVerdictStore verdict_store_;
   Duration raw_tai_offset_{};  ///< TAI minus CLOCK_MONOTONIC_RAW, by the last pulse.
   /// The pulses' UTC minus a synchronized system clock. Zero lasts until `raw_tai_offset_`
   /// steps, so that one wrong NTP server cannot end the lock of every grandmaster.

@@ -22,9 +22,8 @@ struct Subscriber {
 /// The key holds the bytes of a `sockaddr_un`.
 using SubscriberTable = std::map<std::string, Subscriber>;
 
-/// Returns no subscriber if the file is absent or damaged.
-[[nodiscard]] SubscriberTable load_subscribers(const std::string& path);
-/// Replaces the file atomically. Throws std::system_error on failure.
-void store_subscribers(const std::string& path, const SubscriberTable& subscribers);
+/// Returns no subscriber if `data` is empty or damaged.
+[[nodiscard]] SubscriberTable decode_subscribers(const std::string& data);
+[[nodiscard]] std::string encode_subscribers(const SubscriberTable& subscribers);
 
 }  // namespace synctree

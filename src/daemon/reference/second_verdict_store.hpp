@@ -4,17 +4,18 @@
 #include <optional>
 #include <string>
 
+#include "clock/page/page_file.hpp"
 #include "core/time.hpp"
 
 namespace synctree {
 
-/// A missing, damaged or unwritable file makes the next process repeat the check.
-class SecondVerdictFile {
+/// Without its section of the page's file, the next process repeats the check.
+class SecondVerdictStore {
  public:
   /// The pulses' UTC minus the system clock; empty if unknown.
   using Verdict = std::optional<std::chrono::seconds>;
 
-  explicit SecondVerdictFile(const std::string& socket_path);
+  SecondVerdictStore(PageFile& file, const std::string& socket_path);
 
   /// Returns a refusal of the previous process, or its recent confirmation of both offsets, once.
   /// `raw_tai_offset` is TAI minus CLOCK_MONOTONIC_RAW, so none of an earlier boot matches.
@@ -24,8 +25,7 @@ class SecondVerdictFile {
   [[nodiscard]] bool has_unconfirmed_pulses() const { return has_unconfirmed_pulses_; }
 
  private:
-  std::string path_;
-  bool is_writable_ = true;
+  PageFile& file_;
   bool has_unconfirmed_pulses_ = false;
   Verdict loaded_verdict_;
   Duration loaded_offset_{};

@@ -1,20 +1,15 @@
-#include "daemon/output/subscriber_file.hpp"
+#include "daemon/output/subscriber_table.hpp"
 
 #include <nlohmann/json.hpp>
 
-#include "util/file_writer.hpp"
-#include "util/input_file.hpp"
 #include "util/json.hpp"
 
 namespace synctree {
 
-SubscriberTable load_subscribers(const std::string& path) {
-  constexpr std::size_t kMaxEntrySize = 1024;
+SubscriberTable decode_subscribers(const std::string& data) {
   try {
-    reject_special_file(path);
     SubscriberTable subscribers;
-    for (const Json& entry :
-         Json::parse(read_input_file(path, kMaxSubscriberCount * kMaxEntrySize))) {
+    for (const Json& entry : Json::parse(data)) {
       const std::vector<std::uint8_t> address = entry.at("address");
       subscribers[{address.begin(), address.end()}] = {
           {entry.at("clock_identity"), entry.at("port_number")},
@@ -27,7 +22,7 @@ SubscriberTable load_subscribers(const std::string& path) {
   }
 }
 
-void store_subscribers(const std::string& path, const SubscriberTable& subscribers) {
+std::string encode_subscribers(const SubscriberTable& subscribers) {
   Json entries = Json::array();
   for (const auto& [address, subscriber] : subscribers) {
     entries.push_back({{"address", std::vector<std::uint8_t>(address.begin(), address.end())},
@@ -36,10 +31,7 @@ void store_subscribers(const std::string& path, const SubscriberTable& subscribe
                        {"events", subscriber.events.to_ulong()},
                        {"expiry_ns", subscriber.expiry.time_since_epoch().count()}});
   }
-  // No subscriber outlives the boot, so the event loop does not wait for a flush.
-  const std::string temporary_path = path + ".new";
-  write_file(temporary_path, serialize_json(entries));
-  std::filesystem::rename(temporary_path, path);
+  return serialize_json(entries);
 }
 
 }  // namespace synctree
