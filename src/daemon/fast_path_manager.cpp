@@ -45,7 +45,9 @@ FastPathManager::FastPathManager(EventLoop& loop, const DaemonConfig& config)
     if (is_required) throw;
     refusal = error.what();
   }
-  drop_capabilities({CAP_BPF, CAP_NET_RAW});
+  drop_capabilities({CAP_BPF});
+  // An Ethernet port opens new sockets at a reload, and when its interface is created again.
+  if (config.node.ethernet_ports.empty()) drop_capabilities({CAP_NET_RAW});
   if (!refusal.empty()) log_event(LogLevel::kWarning, "fast_path_refused", {{"cause", refusal}});
 }
 

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
+
+#include "core/frame.hpp"
 
 namespace synctree {
 
@@ -12,6 +15,8 @@ namespace synctree {
 [[nodiscard]] bool has_carrier(const std::string& interface_name);
 /// Returns an ARPHRD_ constant, or a negative value if the interface does not exist.
 [[nodiscard]] int find_link_type(const std::string& interface_name);
+/// Empty if the interface does not exist or is not Ethernet.
+[[nodiscard]] std::optional<MacAddress> find_ethernet_address(const std::string& interface_name);
 /// Returns a negative value if the interface has no PHC at present.
 [[nodiscard]] int find_phc_index(const std::string& interface_name);
 
@@ -25,5 +30,9 @@ struct PhcAttachment {
 /// With `repeats_request`, it does not trust a driver that reports timestamps as enabled.
 PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_names,
                                          bool repeats_request = false);
+/// Likewise for event messages over both Ethernet and UDP. Throws, before any change, unless the
+/// interface has the PHC of `node_interface_name`.
+void enable_frame_timestamps(const std::string& interface_name,
+                             const std::string& node_interface_name);
 
 }  // namespace synctree

@@ -7,6 +7,7 @@
 
 #include "clock/page/page_reader.hpp"
 #include "clock/page/page_writer.hpp"
+#include "linux/ethernet/frame_transport.hpp"
 #include "linux/phc/phc_output.hpp"
 #include "linux/server_worker.hpp"
 #include "linux/udp/steering_program.hpp"
@@ -56,6 +57,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         event_callback_(std::move(event_callback)),
         warning_callback_(std::move(warning_callback)),
         checkpoint_callback_(checkpoint_callback),
+        frames_(runtime_config, node_config.ethernet_ports, warning_callback_),
         oscillator_(runtime_config, node_config.role),
         page_writer_(
             runtime_config.page_path,
@@ -76,6 +78,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                saved_state,
                load_checkpoint()},
               *this),
+        frame_context_{node_, oscillator_, loop.get_packet_buffers().receive_batch,
+                       [this] { return check_timestamps(); }},
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
       workers_.push_back(
@@ -113,6 +117,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void reconfigure(const NodeConfig& config) {
     const NodeConfig node_config = make_worker_config(config, 0);
+    frames_.reconfigure(config.ethernet_ports);
     // First, so that a client that is cancelled for its steering asks its new worker.
     update_steering_program(config);
     call_node([&](Node& node, Instant now) { node.reconfigure(now, node_config); });
@@ -173,6 +178,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   [[nodiscard]] RuntimeCounters get_counters() const {
     RuntimeCounters counters = transport_.get_counters();
+    counters.send_failure_count += frames_.get_send_failure_count();
     for (const auto& worker : workers_) worker->accumulate_counters(counters);
     return counters;
   }
@@ -184,6 +190,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
  private:
   void send_packet(const OutgoingPacket& packet) override { transport_.send_packet(packet); }
+  void send_frame(const OutgoingFrame& frame) override { frames_.enqueue_frame(frame); }
   bool publish_record(const ClockRecord& record) override {
     return phc_output_ ? phc_output_->publish_record(record) : page_writer_.publish_record(record);
   }
@@ -266,9 +273,14 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     OscillatorCheck check = page_writer_.check_oscillator();
     check.max_jump_ns += max_jump_ns;
     if (check.is_reset || check.max_jump_ns > kMaxPhaseStepNs) return handle_check(check);
-    transport_.discard_queued_timestamps();
+    discard_queued_timestamps();
     node_.handle_oscillator_jump(oscillator_.read_instant(), kMaxPhaseStepNs, JumpKind::kPhase);
     complete_call();
+  }
+
+  void discard_queued_timestamps() {
+    transport_.discard_queued_timestamps();
+    frames_.discard_queued_timestamps();
   }
 
   void check_oscillator() {
@@ -279,7 +291,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void handle_check(const OscillatorCheck& check) {
     is_check_conclusive_ = !check.is_inconclusive;
-    if (check.is_reset || check.max_jump_ns > 0) transport_.discard_queued_timestamps();
+    if (check.is_reset || check.max_jump_ns > 0) discard_queued_timestamps();
     if (check.is_reset) {
       // A PHC that has stopped counts as reset at every check.
       if (accepts_timestamps_) {
@@ -316,14 +328,16 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
   void poll_sockets() {
     check_oscillator();
+    frames_.receive_frames(frame_context_);
     transport_.poll_sockets();
+    frames_.send_frames(frame_context_);
     for (const auto& worker : workers_) worker->check_thread();
     complete_call();
   }
 
   void complete_call() {
     transport_.flush_packets();
-    timer_.set_deadline(transport_.get_next_poll_time());
+    timer_.set_deadline(std::min(transport_.get_next_poll_time(), frames_.get_next_poll_time()));
   }
 
   /// An interface that was deleted keeps its last index, so that the other parents can change.
@@ -367,6 +381,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   EventCallback event_callback_;
   WarningCallback warning_callback_;
   const CheckpointCallback& checkpoint_callback_;
+  /// Precedes `oscillator_`, which then finds a receive filter that covers both transports.
+  FrameTransport frames_;
   Oscillator oscillator_;
   PageWriter page_writer_;
   std::string released_checkpoint_path_;
@@ -377,6 +393,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   Transport transport_;
   std::unique_ptr<SnapshotChannel> snapshots_;
   Node node_;
+  FrameTransport::Context frame_context_;
   Timer timer_;
   std::unique_ptr<PhcOutput> phc_output_;
   std::vector<std::unique_ptr<ServerWorker>> workers_;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/frame.hpp"
 #include "core/oscillator_jump.hpp"
 #include "core/working_set.hpp"
 #include "node/checkpoint_record.hpp"
@@ -16,7 +17,7 @@
 namespace synctree {
 
 /// Receives a node's actions. No method may call back into the node.
-class NodeOutput : public PacketSink, public ClockPublisher {
+class NodeOutput : public PacketSink, public FrameSink, public ClockPublisher {
  public:
   virtual void report_event(const NodeEvent& event) = 0;
   /// Keeps `record` for `NodeStartup` for as long as the clock page exists.
@@ -53,6 +54,12 @@ class Node {
   /// Returns a number that changes with that working set, unless memory is reallocated.
   [[nodiscard]] std::uint32_t compute_working_set_key(MonotonicTime end_time) const;
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
+  /// These two are `handle_packet` and `handle_timestamp` for a port of `ethernet_ports`.
+  void handle_frame(Instant now, IncomingFrame frame);
+  void handle_frame_timestamp(std::size_t port_index, TimestampToken token,
+                              OscillatorTime transmit_time);
+  /// Optional. An Ethernet port starts with a link.
+  void set_link_state(std::size_t port_index, bool has_link);
   /// Sends requests, selects the source and updates the clock. Pass all queued timestamps and
   /// packets first, then read `now`. A radio needs no wake-up other than this timeout.
   void handle_timeout(Instant now);

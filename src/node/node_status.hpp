@@ -10,6 +10,7 @@
 
 #include "clock/clock_record.hpp"
 #include "integrity/source_bound.hpp"
+#include "ptp/multicast/port_config.hpp"
 #include "ptp/responder/server.hpp"
 #include "selection/source_condition.hpp"
 
@@ -66,6 +67,7 @@ struct NodeStatus {
   std::vector<ParentStatus> parents;
   std::optional<ReferenceStatus> local_reference;
   Premises premises;
+  std::vector<EthernetPortStatus> ethernet_ports;
 
   [[nodiscard]] const ParentStatus* find_active_parent() const {
     const auto parent = std::ranges::find_if(parents, &ParentStatus::active);

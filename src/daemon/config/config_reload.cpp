@@ -80,6 +80,11 @@ DaemonConfig prepare_reload(const DaemonConfig& current, DaemonConfig next,
   if (changed != current_settings.end()) {
     throw InputError(fmt::format("{}: a change of {} requires a restart", path, changed->key));
   }
+  if (current.node.ethernet_ports.empty() && !next.node.ethernet_ports.empty()) {
+    throw InputError(path +
+                     ": the first [[ethernet_port]] requires a restart, because a daemon "
+                     "without one drops CAP_NET_RAW");
+  }
   return next;
 }
 

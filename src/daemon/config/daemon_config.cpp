@@ -8,6 +8,7 @@
 
 #include "core/text_format.hpp"
 #include "daemon/config/default_identity.hpp"
+#include "daemon/config/ethernet_config.hpp"
 #include "daemon/config/sa_file.hpp"
 #include "daemon/control/unix_socket.hpp"
 #include "linux/udp/socket_address.hpp"
@@ -299,7 +300,10 @@ FastPathMode read_fast_path_mode(const TomlTable& table, const RuntimeConfig& ru
 
 void read_server(const TomlTable& table, DaemonConfig& config) {
   ServerConfig& server = config.node.server;
-  for (const TomlValue& network : table.get_value("allowed_networks").to_array()) {
+  const bool has_serving_port = config.node.has_ethernet_port(EthernetRole::kServer);
+  for (const TomlValue& network : has_serving_port
+                                      ? table.get_array("allowed_networks")
+                                      : table.get_value("allowed_networks").to_array()) {
     server.allowed_networks.push_back(to_network(network));
   }
   server.max_clients = table.get_integer("max_clients", server.max_clients, {0, 1e6});
@@ -501,6 +505,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   config.has_derived_identity = !identity;
   config.node.port.identity = identity ? to_identity(*identity) : derive_identity(config.runtime);
   config.node.port.authentication = read_authentication(root, path);
+  config.node.ethernet_ports = read_ethernet_ports(root);
 
   const Role role = config.node.role;
   if (role == Role::kGrandmaster && root.find_value("parent")) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/periodic_schedule.hpp"
 #include "core/phase_walk.hpp"
 #include "ptp/responder/sync_token.hpp"
 
@@ -14,14 +15,6 @@ constexpr int kMaxBatchSize = 128;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr std::uint64_t kAlignmentLoadDivisor = 3;
-
-/// Returns whether `next_time` is due, and if so advances it past `now`. After a stall, the
-/// missed messages are skipped and the phase is kept.
-bool advance_schedule(MonotonicTime& next_time, MonotonicTime now, Duration period) {
-  if (next_time > now) return false;
-  next_time += period * ((now - next_time) / period + 1);
-  return true;
-}
 
 }  // namespace
 

@@ -1,7 +1,6 @@
 #include "ptp/responder/transmitter.hpp"
 
-#include <algorithm>
-
+#include "ptp/responder/standard_messages.hpp"
 #include "ptp/responder/sync_token.hpp"
 
 namespace synctree {
@@ -39,40 +38,17 @@ void add_status(const ServiceSnapshot& snapshot, const SessionTlv& session, bool
   reply.status->draining |= is_draining;
 }
 
-/// Makes `grandmaster` lose to every traceable server, under the default and the alternate BMCA.
-/// The default BMCA compares no quality between servers that name the same grandmaster.
-void degrade_quality(GrandmasterData& grandmaster, ClockIdentity own_identity,
-                     std::uint8_t min_clock_class) {
-  grandmaster.identity = own_identity;
-  grandmaster.priority1 = std::max(grandmaster.priority1, GrandmasterData{}.priority1);
-  grandmaster.quality = {std::max(grandmaster.quality.clock_class, min_clock_class)};
-  grandmaster.steps_removed = 0;
-  grandmaster.time_properties.time_traceable = false;
-  grandmaster.time_properties.frequency_traceable = false;
-}
-
 }  // namespace
 
 void Transmitter::send_announce(OscillatorTime now, Grantee& grantee) {
-  const SourceStatus& status = snapshot_.status;
-  Message message;
-  message.type = MessageType::kAnnounce;
+  GrandmasterData grandmaster = snapshot_.status.grandmaster;
+  if (!grantee.session) {
+    degrade_for_standard_client(snapshot_.status, now, port_.get_identity().clock_identity,
+                                grandmaster);
+  }
+  Message message = make_announce(snapshot_, grandmaster);
   message.sequence_id = grantee.announce.next_sequence_id++;
   message.log_interval = grantee.announce.log_interval;
-  message.grandmaster = status.grandmaster;
-  message.path_trace = snapshot_.path_trace;
-  message.propagated_tlvs = snapshot_.propagated_tlvs;
-  // A standard client cannot read the status, so only Announce can make it leave.
-  const std::uint8_t clock_class = status.grandmaster.quality.clock_class;
-  const bool is_locked = clock_class == kClassLockedGrandmaster ||
-                         (clock_class == kClassGrandmasterHoldover && status.has_healthy_holdover);
-  const bool is_unusable = status.draining || (is_locked && now > status.chain_expiry);
-  if (!grantee.session && (is_unusable || !is_locked)) {
-    degrade_quality(message.grandmaster, port_.get_identity().clock_identity,
-                    is_unusable ? kClassRelayOutOfSpecification : clock_class);
-  }
-  message.synchronization_uncertain =
-      message.grandmaster.quality.clock_class > kClassGrandmasterHoldover;
   port_.send_message(grantee.endpoint, message);
 }
 
@@ -90,22 +66,14 @@ void Transmitter::send_sync(Grantee& grantee) {
 
 void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
                                  OscillatorTime transmit_time) {
-  Message message;
-  message.type = MessageType::kFollowUp;
-  message.sequence_id = sequence_id;
-  if (snapshot_.serving) message.timestamp = snapshot_.clock.compute_time(transmit_time);
+  Message message = make_follow_up(snapshot_, sequence_id, transmit_time);
   if (grantee.session) message.raw_timestamp = to_remote_time(transmit_time);
   port_.send_message(grantee.endpoint, message);
 }
 
 void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
                                   OscillatorTime receive_time, bool should_drain) {
-  Message message;
-  message.type = MessageType::kDelayResp;
-  message.sequence_id = request.sequence_id;
-  message.correction_scaled_ns = request.correction_scaled_ns;
-  message.target_port = request.source_port;
-  if (snapshot_.serving) message.timestamp = snapshot_.clock.compute_time(receive_time);
+  Message message = make_delay_resp(snapshot_, request, receive_time);
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
     add_status(snapshot_, *grantee.session, update_drain(snapshot_, grantee, should_drain),

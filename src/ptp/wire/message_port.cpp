@@ -56,6 +56,8 @@ void MessagePort::reconfigure(const PortConfig& config) {
   }
   ++config_version_;
   identity_ = config.identity;
+  port_number_ = config.port_number;
+  is_multicast_ = config.is_multicast;
   domain_ = config.domain;
   minor_version_ = config.minor_version;
 }
@@ -171,6 +173,7 @@ void MessagePort::transmit_message(const Endpoint& destination, const Message& m
   const std::size_t max_size = buffer.size() - (signer_ ? kMaxAuthenticationOverhead : 0);
   const auto encoded = encode_message(message, std::span(buffer).first(max_size));
   set_sender(encoded, get_identity(), domain_, minor_version_);
+  if (is_multicast_) encoded[layout::kFlagsOffset] &= ~layout::kUnicastFlag;
   ByteWriter writer(buffer);
   writer.reserve_bytes(encoded.size());
   if (get_channel(message.type) == Channel::kEvent) {

@@ -23,6 +23,8 @@ struct PortConfig {
   /// default because it needs keys; set it wherever an untrusted host can reach the PTP ports.
   /// See journal/authentication.md.
   std::optional<AuthenticationConfig> authentication;
+  std::uint16_t port_number = 1;
+  bool is_multicast = false;  ///< Clears the unicastFlag of sent messages.
 };
 
 struct PortCounters {
@@ -81,7 +83,7 @@ class MessagePort {
   /// Discards the replay state of silent peers. Call at least once a second.
   void expire_peers(MonotonicTime now);
 
-  [[nodiscard]] PortIdentity get_identity() const { return {identity_, 1}; }
+  [[nodiscard]] PortIdentity get_identity() const { return {identity_, port_number_}; }
   [[nodiscard]] bool has_keys() const { return signer_ != nullptr; }
   [[nodiscard]] const PortCounters& get_counters() const { return counters_; }
 
@@ -91,8 +93,10 @@ class MessagePort {
 
   std::uint64_t config_version_ = 0;
   ClockIdentity identity_ = 0;
+  std::uint16_t port_number_ = 1;
   std::uint8_t domain_ = 0;
   std::uint8_t minor_version_ = 0;
+  bool is_multicast_ = false;
   bool enforces_authentication_ = true;
   bool has_new_duplicate_ = false;
   MonotonicTime duplicate_expiry_;

@@ -1,0 +1,75 @@
+#include "daemon/config/ethernet_config.hpp"
+
+#include <fmt/format.h>
+#include <net/if.h>
+
+#include <algorithm>
+#include <boost/algorithm/string.hpp>
+
+#include "util/toml/toml_reader.hpp"
+
+namespace synctree {
+namespace {
+
+constexpr NumberRange kLatencyRangeNs{-1e6, 1e6};
+
+std::string format_mac_address(const MacAddress& address) {
+  return fmt::format("{:02X}", fmt::join(address, ":"));
+}
+
+MacAddress to_multicast_address(const TomlValue& value) {
+  const std::string text = boost::replace_all_copy(value.to_string(), "-", ":");
+  for (const MacAddress& address : {kNonForwardableAddress, kForwardableAddress}) {
+    if (boost::iequals(text, format_mac_address(address))) return address;
+  }
+  value.throw_error(fmt::format("must be {:?} or {:?}, got {:?}",
+                                format_mac_address(kNonForwardableAddress),
+                                format_mac_address(kForwardableAddress), value.to_string()));
+}
+
+EthernetPortConfig read_port(const TomlTable& table) {
+  EthernetPortConfig port;
+  port.interface_name = table.get_value("interface").to_string();
+  if (port.interface_name.empty() || port.interface_name.size() >= IFNAMSIZ) {
+    table.throw_error("interface", fmt::format("must have 1 to {} bytes, got {:?}", IFNAMSIZ - 1,
+                                               port.interface_name));
+  }
+  port.role = read_enum(table.get_value("role"), EthernetRole::kClient);
+  if (port.role == EthernetRole::kClient)
+    table.throw_error("role", R"(must be "server": this version has no G.8275.1 client port)");
+  if (const auto address = table.find_value("multicast_address"))
+    port.multicast_address = to_multicast_address(*address);
+  // The profile has 24 to 43, but linuxptp 3.1's sample of it leaves the domain at 0.
+  port.domain = table.get_integer("domain", port.domain, {0, 127});
+  port.local_priority = table.get_integer("local_priority", port.local_priority, {.min = 1});
+  port.ingress_latency =
+      round_to_duration(table.get_number("ingress_latency_ns", 0, kLatencyRangeNs));
+  port.egress_latency =
+      round_to_duration(table.get_number("egress_latency_ns", 0, kLatencyRangeNs));
+  return port;
+}
+
+}  // namespace
+
+std::vector<EthernetPortConfig> read_ethernet_ports(const TomlTable& root) {
+  const auto values = root.get_array("ethernet_port");
+  if (values.size() > kMaxEthernetPortCount) {
+    root.throw_error("ethernet_port", fmt::format("must have at most {} tables, got {}",
+                                                  kMaxEthernetPortCount, values.size()));
+  }
+  std::vector<EthernetPortConfig> ports;
+  for (const TomlValue& value : values) {
+    const TomlTable table = value.to_table();
+    EthernetPortConfig port = read_port(table);
+    const auto duplicate =
+        std::ranges::find(ports, port.interface_name, &EthernetPortConfig::interface_name);
+    if (duplicate != ports.end()) {
+      table.throw_error("interface",
+                        fmt::format("duplicates ethernet_port[{}]", duplicate - ports.begin()));
+    }
+    ports.push_back(std::move(port));
+  }
+  return ports;
+}
+
+}  // namespace synctree

@@ -1,0 +1,93 @@
+// Non-blocking frame and timestamp I/O for the G.8275.1 ports of one node.
+#pragma once
+
+#include <poll.h>
+
+#include <boost/circular_buffer.hpp>
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "linux/ethernet/frame_socket.hpp"
+#include "linux/phc/oscillator.hpp"
+#include "linux/udp/packet_buffers.hpp"
+#include "node/node.hpp"
+
+namespace synctree {
+
+/// Like `Transport`, it is polled from a timer.
+class FrameTransport {
+ public:
+  /// What a poll drives.
+  struct Context {
+    Node& node;
+    Oscillator& oscillator;
+    ReceiveBatch& batch;
+    std::function<bool()> check_timestamps;  ///< See `TransportHandler::check_timestamps`.
+  };
+
+  /// Throws as `reconfigure` does.
+  FrameTransport(RuntimeConfig config, std::span<const EthernetPortConfig> ports,
+                 WarningCallback warning_callback);
+
+  /// Keeps the sockets of unchanged interfaces. Throws, and changes nothing, if a new interface
+  /// cannot be opened or has another PHC than the node.
+  void reconfigure(std::span<const EthernetPortConfig> ports);
+
+  /// Passes the link states, queued timestamps and frames to the node. The work is bounded.
+  void receive_frames(const Context& context);
+  void enqueue_frame(const OutgoingFrame& frame);
+  /// Sends the queued frames, except event frames that wait for an earlier one's timestamp.
+  void send_frames(const Context& context);
+  [[nodiscard]] MonotonicTime get_next_poll_time() const;
+  /// Drops each timestamp that may have been taken before this call.
+  void discard_queued_timestamps();
+
+  [[nodiscard]] std::uint64_t get_send_failure_count() const { return send_failure_count_; }
+
+ private:
+  struct QueuedFrame {
+    std::size_t port_index = 0;
+    MacAddress destination{};
+    std::vector<std::uint8_t> payload;
+    TimestampToken token = 0;
+    MonotonicTime poll_time;  ///< Precedes the clock reading from which the node made the frame.
+  };
+
+  struct Port {
+    static constexpr std::size_t kMaxPendingCount = 4;
+
+    std::string interface_name;
+    std::optional<FrameSocket> socket;  ///< Empty while the interface is missing or unusable.
+    bool has_link = false;
+    bool has_warned = false;
+    int discarded_read_count = 0;
+    bool is_stamping = true;  ///< The timestamp of the previous event frame has arrived.
+    MonotonicTime next_request_time;
+    /// The newest sent frames whose timestamps are missing.
+    boost::circular_buffer<QueuedFrame> pending_frames{kMaxPendingCount};
+  };
+
+  [[nodiscard]] FrameSocket open_socket(const std::string& interface_name) const;
+  void check_link(Port& port);
+  void update_descriptors();
+  /// Returns true if the socket may have more frames.
+  bool read_frames(const Context& context, std::size_t port_index);
+  void read_timestamps(const Context& context, std::size_t port_index);
+  [[nodiscard]] bool transmit_frame(const QueuedFrame& frame);
+
+  RuntimeConfig config_;
+  WarningCallback warning_callback_;
+  std::vector<Port> ports_;
+  std::vector<pollfd> descriptors_;  ///< Each port's receive socket, then its transmit socket.
+  std::vector<QueuedFrame> general_frames_;
+  std::deque<QueuedFrame> event_frames_;
+  MonotonicTime poll_time_;
+  MonotonicTime link_check_time_;
+  /// Until this time, or the timestamp of `awaited_port_index_`, no event frame is sent.
+  MonotonicTime slot_expiry_;
+  std::size_t awaited_port_index_ = 0;
+  std::uint64_t send_failure_count_ = 0;
+};
+
+}  // namespace synctree
