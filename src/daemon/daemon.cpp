@@ -274,7 +274,7 @@ void Daemon::apply_config(DaemonConfig loaded) {
 void Daemon::monitor_parent_interfaces() {
   parent_interface_monitors_.clear();
   for (const ParentConfig& parent : config_.node.parents) {
-    if (!parent.interface_name.empty())
+    if (!parent.ethernet && !parent.interface_name.empty())
       parent_interface_monitors_.emplace_back(loop_, runtime_, parent.interface_name);
   }
 }

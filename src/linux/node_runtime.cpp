@@ -356,6 +356,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     config.server.max_clients = total / worker_count_ + (index < total % worker_count_ ? 1 : 0);
     config.server.allows_short_exchange = oscillator_.get_driver_traits().stamps_one_step_sync;
     for (ParentConfig& parent : config.parents) {
+      if (parent.ethernet) continue;
       if (worker_count_ > 1) config.server.steered_addresses.insert(parent.endpoint.address);
       if (parent.interface_name.empty()) continue;
       parent.endpoint.interface_index = resolve_parent_interface(parent.interface_name);
@@ -369,7 +370,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     if (workers_.empty()) return;
     std::vector<IpAddress> addresses;
     addresses.reserve(config.parents.size());
-    for (const ParentConfig& parent : config.parents) addresses.push_back(parent.endpoint.address);
+    for (const ParentConfig& parent : config.parents) {
+if (!parent.ethernet) addresses.push_back(parent.endpoint.address);
+}
     const auto program = build_steering_program(worker_count_, addresses);
     transport_.attach_steering_program(program);
     for (const auto& worker : workers_) worker->attach_steering_program(program);

@@ -11,6 +11,7 @@ bool Declarations::implies_link(const Declarations& earlier, const std::string& 
   const ParentDeclarations& earlier_parent = earlier.parents.at(address);
   return port == earlier.port && implies_limits(oscillator, earlier.oscillator) &&
          max_timestamp_error_ns <= earlier.max_timestamp_error_ns &&
+         parent.source_key == earlier_parent.source_key &&
          parent.interface_name == earlier_parent.interface_name &&
          implies_limits(parent.path, earlier_parent.path) &&
          parent.third_party == earlier_parent.third_party;

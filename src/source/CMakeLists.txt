@@ -1,1 +1,1 @@
-synctree_add_library(source synctree_node synctree_selection synctree_unicast synctree_estimation)
+synctree_add_library(source synctree_node synctree_selection synctree_unicast synctree_multicast synctree_estimation)

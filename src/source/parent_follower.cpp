@@ -6,6 +6,7 @@
 
 #include "clock/checksum.hpp"
 #include "estimation/fusion.hpp"
+#include "ptp/multicast/client.hpp"
 #include "ptp/unicast/grant_client.hpp"
 #include "selection/utc_vote.hpp"
 
@@ -39,14 +40,26 @@ bool are_all_votes_over_budget(const CandidateList& candidates, double phase_bud
 }  // namespace
 
 ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
-                               EditLog& edits, std::uint32_t random_seed)
+                               EditLog& edits, PortFinder find_ethernet_port, std::uint32_t random_seed)
     : config_(config),
       port_(port),
       selector_(now, config.role == Role::kRelay),
       random_engine_(random_seed),
-      combiner_(config.role == Role::kRelay, edits) {
+      combiner_(config.role == Role::kRelay, edits), find_ethernet_port_(std::move(find_ethernet_port)) {
   if (config.has_local_reference) reference_ = std::make_unique<LocalReference>(config);
   apply_parent_list();
+}
+
+std::unique_ptr<Source> ParentFollower::make_source(const ParentConfig& parent) {
+  const auto seed = static_cast<std::uint32_t>(random_engine_());
+  std::unique_ptr<ParentService> service;
+  if (parent.ethernet) {
+    service = std::make_unique<MulticastClient>(find_ethernet_port_(parent.interface_name));
+  } else {
+    service = std::make_unique<GrantClient>(parent.endpoint, port_, seed);
+  }
+  return std::make_unique<Source>(
+      ParentSession{parent, std::move(service), ++session_count_, seed, config_.leap_table}, config_);
 }
 
 void ParentFollower::apply_parent_list() {
@@ -64,11 +77,7 @@ void ParentFollower::apply_parent_list() {
       sources_.push_back(std::move(*unchanged));
       previous.erase(unchanged);
     } else {
-      const auto seed = static_cast<std::uint32_t>(random_engine_());
-      sources_.push_back(std::make_unique<Source>(
-          ParentSession{parent, std::make_unique<GrantClient>(parent.endpoint, port_, seed),
-                        ++session_count_, seed, config_.leap_table},
-          config_));
+      sources_.push_back(make_source(parent));
     }
   }
   for (const auto& removed : previous) {
@@ -118,8 +127,22 @@ bool ParentFollower::handle_message(MonotonicTime now, const IncomingPacket& pac
     best_match = match;
     if (match == SenderMatch::kExact) break;
   }
-  const bool is_active_reply = sender != nullptr && sender->handle_message(now, packet, message) &&
-                               &sender->get_candidate() == selector_.get_active();
+  return sender != nullptr && deliver_message(now, *sender, packet, message);
+}
+
+bool ParentFollower::handle_frame(MonotonicTime now, const FramePort& port, const IncomingFrame& frame,
+                                  const Message& message) {
+  const auto sender = std::ranges::find(sources_, port.get_identity(), [](const auto& source) {
+    return source->get_session().get_service().get_port_identity();
+  });
+  return sender != sources_.end() && deliver_message(now, **sender,
+                         {.payload = frame.payload, .receive_time = frame.receive_time}, message);
+}
+
+bool ParentFollower::deliver_message(MonotonicTime now, Source& sender, const IncomingPacket& packet,
+                                     const Message& message) {
+  const bool is_active_reply = sender.handle_message(now, packet, message) &&
+                               &sender.get_candidate() == selector_.get_active();
   if (is_active_reply) ++active_exchange_count_;
   return is_active_reply;
 }

@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
+#include <functional>
 #include <random>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
 #include "node/saved_state.hpp"
+#include "ptp/multicast/frame_port.hpp"
 #include "selection/chain_lease.hpp"
 #include "selection/first_lock.hpp"
 #include "selection/parent_selector.hpp"
@@ -22,8 +24,11 @@ namespace synctree {
 
 class ParentFollower {
  public:
+  /// Returns the Ethernet port of an interface.
+  using PortFinder = std::function<FramePort&(const std::string&)>;
+
   /// The references must outlive the follower. Call `apply_parent_list` after changing `config`.
-  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port, EditLog& edits,
+  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port, EditLog& edits, PortFinder find_ethernet_port,
                  std::uint32_t random_seed);
 
   void apply_parent_list();
@@ -49,6 +54,8 @@ class ParentFollower {
   }
   /// Returns true if `message` is a new reply of the active parent.
   bool handle_message(MonotonicTime now, const IncomingPacket& packet, const Message& message);
+  /// The same, for a message that arrived on the client port `port`.
+  bool handle_frame(MonotonicTime now, const FramePort& port, const IncomingFrame& frame, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Sends the requests that are due. Called once per `tick_period`.
   void send_requests(MonotonicTime now, Duration tick_period);
@@ -82,6 +89,8 @@ class ParentFollower {
   [[nodiscard]] std::uint32_t find_awaited_sources() const;
 
  private:
+  [[nodiscard]] std::unique_ptr<Source> make_source(const ParentConfig& parent);
+  bool deliver_message(MonotonicTime now, Source& sender, const IncomingPacket& packet, const Message& message);
   void declare_limits();
   void select_parent(Instant now);
   /// Returns the weighted mean of the parents that steer, and names its standbys in `target`.
@@ -116,6 +125,7 @@ class ParentFollower {
   bool follows_reference_ = false;
   SourceCombiner combiner_;
   Steering steering_;
+  PortFinder find_ethernet_port_;
 };
 
 }  // namespace synctree

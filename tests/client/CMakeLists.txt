@@ -1,1 +1,1 @@
-synctree_add_test(client synctree_unicast)
+synctree_add_test(client synctree_unicast synctree_multicast)

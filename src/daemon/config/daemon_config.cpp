@@ -142,16 +142,14 @@ std::optional<Timescale> read_parent_timescale(const TomlTable& table) {
   return offset_s < kMinUtcOffsetS ? offset_s : kUtcTimescale;
 }
 
-ParentConfig read_parent(const TomlTable& table) {
-  ParentConfig parent;
-  parent.endpoint = {to_address(table.get_value("address")), read_event_port(table)};
-  parent.name = table.get_string("name", format_endpoint(parent.endpoint));
+/// Reads the keys that a [[parent]] and a client port share into `parent`, which has its address.
+void read_source(const TomlTable& root, const TomlTable& table, ParentConfig& parent) {
+  parent.name = table.get_string("name", format_source_address(parent));
   if (parent.name.empty()) table.throw_error("name", "must not be empty");
-  parent.interface_name = table.get_string("interface", "");
+  parent.rejected_clock_classes = read_rejected_clock_classes(root);
   parent.local_priority = table.get_integer("local_priority", parent.local_priority, {.min = 1});
   parent.path = read_path_limits(table);
   parent.delay_asymmetry_ns = table.get_number("delay_asymmetry_ns", 0, {-1e9, 1e9});
-  parent.short_exchange = table.get_boolean("short_exchange", parent.short_exchange);
 
   const TomlTable third_party = table.get_table("third_party");
   parent.third_party.max_error_ns = third_party.find_number("max_error_ns", kNanosecondRange);
@@ -162,7 +160,6 @@ ParentConfig read_parent(const TomlTable& table) {
       third_party.find_number("holdover_budget_ns", kNanosecondRange);
   parent.third_party.max_steering_ppb =
       third_party.get_number("max_steering_ppb", kDefaultMaxSteeringPpb, kPpbRange);
-  return parent;
 }
 
 bool is_unspecified(const IpAddress& address) {
@@ -212,27 +209,63 @@ void check_interface(const TomlTable& table, const ParentConfig& parent,
       fmt::format("must be network.interface or one of network.extra_interfaces, got {:?}", name));
 }
 
-std::vector<ParentConfig> read_parents(const TomlTable& root, const RuntimeConfig& runtime) {
+ParentConfig read_unicast_parent(const TomlTable& root, const TomlTable& table,
+                                 const RuntimeConfig& runtime) {
+  ParentConfig parent;
+  parent.endpoint = {to_address(table.get_value("address")), read_event_port(table)};
+  parent.interface_name = table.get_string("interface", "");
+  parent.short_exchange = table.get_boolean("short_exchange", parent.short_exchange);
+  read_source(root, table, parent);
+  check_reachable(table, parent.endpoint, runtime.bind_endpoint);
+  if (parent.interface_name.empty() && is_link_local(parent.endpoint.address))
+    parent.interface_name = runtime.interface_name;
+  check_interface(table, parent, runtime);
+  return parent;
+}
+
+ParentConfig read_ethernet_parent(const TomlTable& root, const TomlTable& table,
+                                  const EthernetPortConfig& port, const NodeConfig& node) {
+  ParentConfig parent{.interface_name = port.interface_name,
+                      .ethernet = {{port.domain, port.ingress_latency, port.egress_latency}}};
+  read_source(root, table, parent);
+  const bool is_server = node.role == Role::kRelay || node.has_ethernet_port(EthernetRole::kServer);
+  if (is_server && !parent.third_party.no_synctree_ancestor) {
+    table.throw_error("role", R"(is "client" on a node that serves, which requires )"
+                      "third_party.no_synctree_ancestor = true: the clocks on this link carry no "
+                      "label, so only you can rule out a loop");
+  }
+  // A node that serves nobody cannot be part of a loop.
+  parent.third_party.no_synctree_ancestor = true;
+  return parent;
+}
+
+/// Returns the [[parent]] tables, and then the client ports.
+std::vector<ParentConfig> read_parents(const TomlTable& root, const DaemonConfig& config) {
   const auto values = root.get_array("parent");
-  if (values.empty() || values.size() > kMaxParentCount) {
-    root.throw_error("parent", fmt::format("must have 1 to {} [[parent]] tables, got {}",
-                                           kMaxParentCount, values.size()));
+  const std::vector<EthernetPortConfig>& ports = config.node.ethernet_ports;
+  const std::size_t count =
+      values.size() + std::ranges::count(ports, EthernetRole::kClient, &EthernetPortConfig::role);
+  if (count == 0 || count > kMaxParentCount) {
+    root.throw_error("parent", fmt::format("must have 1 to {} [[parent]] tables{}, got {}", kMaxParentCount,
+                                           ports.empty() ? "" : " and client ports", count));
   }
   std::vector<ParentConfig> parents;
-  for (const TomlValue& value : values) {
-    const TomlTable table = value.to_table();
-    ParentConfig parent = read_parent(table);
-    parent.rejected_clock_classes = read_rejected_clock_classes(root);
-    check_reachable(table, parent.endpoint, runtime.bind_endpoint);
-    if (parent.interface_name.empty() && is_link_local(parent.endpoint.address))
-      parent.interface_name = runtime.interface_name;
-    check_interface(table, parent, runtime);
+  const auto add_parent = [&](const TomlTable& table, ParentConfig parent) {
     for (std::size_t index = 0; index < parents.size(); ++index) {
-      const std::string predicate = fmt::format("duplicates parent[{}]", index);
-      if (parents[index].endpoint == parent.endpoint) table.throw_error("address", predicate);
+      const std::string predicate = "duplicates " + format_parent_table(config.node, parents[index], index);
+      if (!parent.ethernet && parents[index].endpoint == parent.endpoint)
+        table.throw_error("address", predicate);
       if (parents[index].name == parent.name) table.throw_error("name", predicate);
     }
     parents.push_back(std::move(parent));
+  };
+  for (const TomlValue& value : values)
+    add_parent(value.to_table(), read_unicast_parent(root, value.to_table(), config.runtime));
+  const auto port_values = root.get_array("ethernet_port");
+  for (std::size_t index = 0; index < ports.size(); ++index) {
+    if (ports[index].role != EthernetRole::kClient) continue;
+    const TomlTable table = port_values[index].to_table();
+    add_parent(table, read_ethernet_parent(root, table, ports[index], config.node));
   }
   return parents;
 }
@@ -512,8 +545,12 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
     root.throw_error("parent", R"(is not allowed with role = "grandmaster"; for a backup, use )"
                                R"(role = "relay" with reference.source = "pulses")");
   }
+  if (role == Role::kGrandmaster && config.node.has_ethernet_port(EthernetRole::kClient)) {
+    root.throw_error("ethernet_port", R"(cannot have role = "client" on a grandmaster; for a backup, use )"
+                               R"(role = "relay" with reference.source = "pulses")");
+  }
   if (role != Role::kGrandmaster) {
-    config.node.parents = read_parents(root, config.runtime);
+    config.node.parents = read_parents(root, config);
   }
   if (check_role(root, "server", role, role != Role::kRadio)) {
     read_server(root.get_table("server"), config);
@@ -526,7 +563,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   if (auto& authentication = config.node.port.authentication) {
     authentication->peer_networks = config.node.server.allowed_networks;
     for (const ParentConfig& parent : config.node.parents) {
-      authentication->peer_networks.push_back({parent.endpoint.address});
+      if (!parent.ethernet) authentication->peer_networks.push_back({parent.endpoint.address});
     }
   }
   read_paths(root, path, config);

@@ -35,8 +35,6 @@ EthernetPortConfig read_port(const TomlTable& table) {
                                                port.interface_name));
   }
   port.role = read_enum(table.get_value("role"), EthernetRole::kClient);
-  if (port.role == EthernetRole::kClient)
-    table.throw_error("role", R"(must be "server": this version has no G.8275.1 client port)");
   if (const auto address = table.find_value("multicast_address"))
     port.multicast_address = to_multicast_address(*address);
   // The profile has 24 to 43, but linuxptp 3.1's sample of it leaves the domain at 0.
@@ -70,6 +68,12 @@ std::vector<EthernetPortConfig> read_ethernet_ports(const TomlTable& root) {
     ports.push_back(std::move(port));
   }
   return ports;
+}
+
+std::string format_parent_table(const NodeConfig& node, const ParentConfig& parent, std::size_t parent_index) {
+  if (!parent.ethernet) return fmt::format("parent[{}]", parent_index);
+  const auto port = std::ranges::find(node.ethernet_ports, parent.interface_name, &EthernetPortConfig::interface_name);
+  return fmt::format("ethernet_port[{}]", port - node.ethernet_ports.begin());
 }
 
 }  // namespace synctree

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "ptp/multicast/port_config.hpp"
+#include "node/node_config.hpp"
 
 namespace synctree {
 
@@ -11,5 +11,8 @@ class TomlTable;
 
 /// Throws `InputError` with the file, line and key.
 [[nodiscard]] std::vector<EthernetPortConfig> read_ethernet_ports(const TomlTable& root);
+
+/// Returns the name of the table of `parent`, which has `parent_index` among the node's parents.
+[[nodiscard]] std::string format_parent_table(const NodeConfig& node, const ParentConfig& parent, std::size_t parent_index);
 
 }  // namespace synctree

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "clock/published_clock.hpp"
+#include "daemon/config/ethernet_config.hpp"
 
 namespace synctree {
 namespace {
@@ -47,7 +48,7 @@ constexpr BoundAge kTypicalPeakAge{2, kMaxRecordAge};
 LeastBound compute_least_bound(const NodeConfig& node, std::size_t parent_index,
                                double round_trip_ns, BoundAge age) {
   const ParentConfig& parent = node.parents[parent_index];
-  const std::string prefix = fmt::format("parent[{}].", parent_index);
+  const std::string prefix = format_parent_table(node, parent, parent_index) + ".";
   LeastBound bound;
   // No delay is negative, so half the round trip limits the asymmetry too.
   using Term = std::pair<double, std::string>;
@@ -74,20 +75,21 @@ std::optional<std::string> check_parent(const NodeConfig& node, std::size_t inde
 /// Returns why a parent that passes `check_parent` may still give no steady lock.
 std::optional<std::string> find_parent_warning(const NodeConfig& node, std::size_t index) {
   const PathLimits& path = node.parents[index].path;
+  const std::string table = format_parent_table(node, node.parents[index], index);
   if (!path.max_asymmetry_ns && !path.max_asymmetry_change_ns && path.min_round_trip_ns) {
     return fmt::format(
-        "parent[{}].min_round_trip_ns has no effect without max_asymmetry_ns, so the node cannot "
+        "{}.min_round_trip_ns has no effect without max_asymmetry_ns, so the node cannot "
         "lock to this parent unless the round trip is below {} ns",
-        index, 2 * node.phase_budget_ns);
+        table, 2 * node.phase_budget_ns);
   }
   if (const auto cause = compute_least_bound(node, index, HUGE_VAL, kLeastPeakAge)
                              .describe_excess(node.phase_budget_ns)) {
     return fmt::format(
-        "the node cannot lock to parent[{}] unless the round trip is below {} ns: {}", index,
+        "the node cannot lock to {} unless the round trip is below {} ns: {}", table,
         2 * node.phase_budget_ns, *cause);
   }
   if (const auto cause = check_parent(node, index, kTypicalPeakAge))
-    return fmt::format("a lock to parent[{}] may end between updates: {}", index, *cause);
+    return fmt::format("a lock to {} may end between updates: {}", table, *cause);
   return std::nullopt;
 }
 
@@ -125,7 +127,7 @@ LockFeasibility check_lock_feasibility(const DaemonConfig& config) {
     if (const auto cause = check_parent(node, index, kLeastPeakAge)) {
       causes.push_back(*cause);
       result.warnings.push_back(
-          fmt::format("the node cannot lock to parent[{}]: {}", index, *cause));
+          fmt::format("the node cannot lock to {}: {}", format_parent_table(node, node.parents[index], index), *cause));
     } else if (const auto warning = find_parent_warning(node, index)) {
       result.warnings.push_back(*warning);
     }

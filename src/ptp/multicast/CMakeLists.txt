@@ -1,1 +1,1 @@
-synctree_add_library(multicast synctree_responder)
+synctree_add_library(multicast synctree_responder synctree_session)

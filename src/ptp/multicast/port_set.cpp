@@ -81,6 +81,13 @@ void EthernetPortSet::expire_peers(MonotonicTime now) {
   for (const Entry& entry : entries_) entry.port->expire_peers(now);
 }
 
+FramePort& EthernetPortSet::find_port(const std::string& interface_name) {
+  const auto entry = std::ranges::find(entries_, interface_name, [](const Entry& candidate) {
+    return candidate.port->get_config().interface_name;
+  });
+  return get_port(static_cast<std::size_t>(entry - entries_.begin()));
+}
+
 std::vector<EthernetPortStatus> EthernetPortSet::list_statuses() const {
   std::vector<EthernetPortStatus> statuses;
   statuses.reserve(entries_.size());

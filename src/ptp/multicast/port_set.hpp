@@ -35,6 +35,8 @@ class EthernetPortSet {
   [[nodiscard]] FramePort& get_port(std::size_t port_index) {
     return *entries_.at(port_index).port;
   }
+  /// `interface_name` must be that of a port.
+  [[nodiscard]] FramePort& find_port(const std::string& interface_name);
   [[nodiscard]] std::vector<EthernetPortStatus> list_statuses() const;
 
  private:

@@ -28,6 +28,19 @@ std::optional<double> find_announced_error_ns(std::uint8_t clock_accuracy) {
 
 }  // namespace
 
+bool is_in_path_trace(std::span<const std::uint8_t> path_trace, ClockIdentity identity) {
+  for (std::size_t end = sizeof identity; end <= path_trace.size(); end += sizeof identity) {
+    if (boost::endian::load_big_u64(&path_trace[end - sizeof identity]) == identity) return true;
+  }
+  return false;
+}
+
+void AnnounceRecord::discard_announce() {
+  const std::uint32_t next_epoch = epoch_ + 1;
+  *this = {limits_, *leap_table_};
+  epoch_ = next_epoch;
+}
+
 void AnnounceRecord::store_announce(MonotonicTime now, const Message& announce, Duration period) {
   // A clock may step when it changes any of these.
   const auto get_clock_state = [this] {
@@ -134,13 +147,6 @@ std::optional<std::int16_t> AnnounceRecord::find_utc_offset_s(Duration utc_time)
   const bool is_current = properties.current_utc_offset_valid ||
                           leap_table_->includes_every_leap(announced_s, utc_time);
   return is_plausible && is_current ? std::optional{announced_s} : std::nullopt;
-}
-
-bool AnnounceRecord::has_in_path(ClockIdentity identity) const {
-  for (std::size_t end = sizeof identity; end <= path_trace_.size(); end += sizeof identity) {
-    if (boost::endian::load_big_u64(&path_trace_[end - sizeof identity]) == identity) return true;
-  }
-  return false;
 }
 
 std::optional<double> AnnounceRecord::find_max_error_ns() const {

@@ -18,6 +18,9 @@ enum class TimeWarning : std::uint8_t {
   kSynchronizationUncertain,
 };
 
+/// `path_trace` has 8 bytes for each identity.
+[[nodiscard]] bool is_in_path_trace(std::span<const std::uint8_t> path_trace, ClockIdentity identity);
+
 class AnnounceRecord {
  public:
   /// `leap_table` may change.
@@ -27,6 +30,9 @@ class AnnounceRecord {
   /// `period` is the granted interval between Announce messages.
   void store_announce(MonotonicTime now, const Message& announce, Duration period);
 
+  /// Discards everything about the parent, because another clock has replaced it.
+  void discard_announce();
+
   /// Takes a result of `derive_status`, from which a later holdover starts.
   void store_status(const SourceStatus& status);
 
@@ -34,7 +40,7 @@ class AnnounceRecord {
   [[nodiscard]] MonotonicTime get_expiry() const { return expiry_; }
   /// Changes whenever the parent's clock may have stepped.
   [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
-  [[nodiscard]] bool has_in_path(ClockIdentity identity) const;
+  [[nodiscard]] bool has_in_path(ClockIdentity identity) const { return is_in_path_trace(path_trace_, identity); }
   /// Returns the limit on a third-party parent's time error; empty if it lacks a declaration.
   [[nodiscard]] std::optional<double> find_max_error_ns() const;
   /// Call for each reply of a third party, whose request it received at `receive_time`, before

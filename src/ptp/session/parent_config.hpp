@@ -35,10 +35,21 @@ struct ThirdPartyLimits {
   friend bool operator==(const ThirdPartyLimits&, const ThirdPartyLimits&) = default;
 };
 
+/// The settings of a G.8275.1 client port on which its measurements depend.
+struct EthernetLink {
+  std::uint8_t domain = 0;
+  Duration ingress_latency{};
+  Duration egress_latency{};
+
+  friend bool operator==(const EthernetLink&, const EthernetLink&) = default;
+};
+
 struct ParentConfig {
   std::string name;  ///< Used in status and logs.
   Endpoint endpoint;
   std::string interface_name;  ///< The runtime resolves it to `endpoint.interface_index`.
+  /// The parent is the best server on the Ethernet port `interface_name`, and has no `endpoint`.
+  std::optional<EthernetLink> ethernet;
   /// G.8275.2 localPriority; lower wins, and equal values rank in configuration order.
   std::uint8_t local_priority = 128;
   PathLimits path;

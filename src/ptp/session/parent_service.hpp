@@ -22,6 +22,12 @@ struct ServiceDemand {
 /// A packet goes to the session with the best match.
 enum class SenderMatch : std::uint8_t { kNone, kPossible, kExact };
 
+enum class Admission : std::uint8_t {
+  kRejected,
+  kAccepted,
+  kNewParent,  ///< Accepted, and from another clock than the messages before it.
+};
+
 class ParentService {
  public:
   virtual ~ParentService() = default;
@@ -35,8 +41,8 @@ class ParentService {
 
   [[nodiscard]] virtual SenderMatch match_sender(const IncomingPacket& packet,
                                                  const Message& message) const = 0;
-  /// Takes each message that matches. Returns false if the session must ignore it.
-  [[nodiscard]] virtual bool admit_message(MonotonicTime now, const IncomingPacket& packet,
+  /// Takes each message that matches.
+  [[nodiscard]] virtual Admission admit_message(MonotonicTime now, const IncomingPacket& packet,
                                            const Message& message) = 0;
   /// Returns the premises of the newest answer to a grant request, once.
   [[nodiscard]] virtual std::optional<Premises> take_premises() = 0;

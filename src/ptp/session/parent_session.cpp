@@ -136,7 +136,14 @@ SampleList ParentSession::handle_timestamp(TimestampToken token, OscillatorTime 
 MessageResult ParentSession::handle_message(MonotonicTime now, const IncomingPacket& packet,
                                             const Message& message) {
   const bool was_granted = service_->is_granted(now);
-  if (!service_->admit_message(now, packet, message)) return {};
+  const Admission admission = service_->admit_message(now, packet, message);
+  if (admission == Admission::kRejected) return {};
+  if (admission == Admission::kNewParent) {
+    discard_exchanges();
+    announce_filter_ = {};
+    announce_.discard_announce();
+    sync_expiry_ = MonotonicTime::min();
+  }
   const std::optional<OscillatorTime>& receive_time = packet.receive_time;
   key_id_ = message.key_id;
   switch (message.type) {
