@@ -371,8 +371,8 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     std::vector<IpAddress> addresses;
     addresses.reserve(config.parents.size());
     for (const ParentConfig& parent : config.parents) {
-if (!parent.ethernet) addresses.push_back(parent.endpoint.address);
-}
+      if (!parent.ethernet) addresses.push_back(parent.endpoint.address);
+    }
     const auto program = build_steering_program(worker_count_, addresses);
     transport_.attach_steering_program(program);
     for (const auto& worker : workers_) worker->attach_steering_program(program);

@@ -40,12 +40,14 @@ bool are_all_votes_over_budget(const CandidateList& candidates, double phase_bud
 }  // namespace
 
 ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
-                               EditLog& edits, PortFinder find_ethernet_port, std::uint32_t random_seed)
+                               EditLog& edits, PortFinder find_ethernet_port,
+                               std::uint32_t random_seed)
     : config_(config),
       port_(port),
       selector_(now, config.role == Role::kRelay),
       random_engine_(random_seed),
-      combiner_(config.role == Role::kRelay, edits), find_ethernet_port_(std::move(find_ethernet_port)) {
+      combiner_(config.role == Role::kRelay, edits),
+      find_ethernet_port_(std::move(find_ethernet_port)) {
   if (config.has_local_reference) reference_ = std::make_unique<LocalReference>(config);
   apply_parent_list();
 }
@@ -59,7 +61,8 @@ std::unique_ptr<Source> ParentFollower::make_source(const ParentConfig& parent) 
     service = std::make_unique<GrantClient>(parent.endpoint, port_, seed);
   }
   return std::make_unique<Source>(
-      ParentSession{parent, std::move(service), ++session_count_, seed, config_.leap_table}, config_);
+      ParentSession{parent, std::move(service), ++session_count_, seed, config_.leap_table},
+      config_);
 }
 
 void ParentFollower::apply_parent_list() {
@@ -130,17 +133,18 @@ bool ParentFollower::handle_message(MonotonicTime now, const IncomingPacket& pac
   return sender != nullptr && deliver_message(now, *sender, packet, message);
 }
 
-bool ParentFollower::handle_frame(MonotonicTime now, const FramePort& port, const IncomingFrame& frame,
-                                  const Message& message) {
+bool ParentFollower::handle_frame(MonotonicTime now, const FramePort& port,
+                                  const IncomingFrame& frame, const Message& message) {
   const auto sender = std::ranges::find(sources_, port.get_identity(), [](const auto& source) {
     return source->get_session().get_service().get_port_identity();
   });
-  return sender != sources_.end() && deliver_message(now, **sender,
+  return sender != sources_.end() &&
+         deliver_message(now, **sender,
                          {.payload = frame.payload, .receive_time = frame.receive_time}, message);
 }
 
-bool ParentFollower::deliver_message(MonotonicTime now, Source& sender, const IncomingPacket& packet,
-                                     const Message& message) {
+bool ParentFollower::deliver_message(MonotonicTime now, Source& sender,
+                                     const IncomingPacket& packet, const Message& message) {
   const bool is_active_reply = sender.handle_message(now, packet, message) &&
                                &sender.get_candidate() == selector_.get_active();
   if (is_active_reply) ++active_exchange_count_;

@@ -28,8 +28,8 @@ class ParentFollower {
   using PortFinder = std::function<FramePort&(const std::string&)>;
 
   /// The references must outlive the follower. Call `apply_parent_list` after changing `config`.
-  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port, EditLog& edits, PortFinder find_ethernet_port,
-                 std::uint32_t random_seed);
+  ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port, EditLog& edits,
+                 PortFinder find_ethernet_port, std::uint32_t random_seed);
 
   void apply_parent_list();
   /// Call these before the first request.
@@ -55,7 +55,8 @@ class ParentFollower {
   /// Returns true if `message` is a new reply of the active parent.
   bool handle_message(MonotonicTime now, const IncomingPacket& packet, const Message& message);
   /// The same, for a message that arrived on the client port `port`.
-  bool handle_frame(MonotonicTime now, const FramePort& port, const IncomingFrame& frame, const Message& message);
+  bool handle_frame(MonotonicTime now, const FramePort& port, const IncomingFrame& frame,
+                    const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Sends the requests that are due. Called once per `tick_period`.
   void send_requests(MonotonicTime now, Duration tick_period);
@@ -90,7 +91,8 @@ class ParentFollower {
 
  private:
   [[nodiscard]] std::unique_ptr<Source> make_source(const ParentConfig& parent);
-  bool deliver_message(MonotonicTime now, Source& sender, const IncomingPacket& packet, const Message& message);
+  bool deliver_message(MonotonicTime now, Source& sender, const IncomingPacket& packet,
+                       const Message& message);
   void declare_limits();
   void select_parent(Instant now);
   /// Returns the weighted mean of the parents that steer, and names its standbys in `target`.

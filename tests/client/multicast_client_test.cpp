@@ -106,8 +106,7 @@ TEST_F(MulticastClientTest, RejectsItsOwnClockTooManyStepsAndSynctreeItems) {
 
 TEST_F(MulticastClientTest, SendsAtTheProfilesRateUnlessTheServerLowersIt) {
   ASSERT_EQ(qualify_server(1), Admission::kNewParent);
-  for (const auto& [log_interval, expected_hz] :
-       {std::pair{-7, 16}, {-2, 4}, {5, 1}, {0x7F, 16}}) {
+  for (const auto& [log_interval, expected_hz] : {std::pair{-7, 16}, {-2, 4}, {5, 1}, {0x7F, 16}}) {
     std::ignore = admit_message({.type = MessageType::kDelayResp,
                                  .source_port = {1, 1},
                                  .log_interval = static_cast<std::int8_t>(log_interval),
@@ -137,7 +136,8 @@ TEST_F(MulticastClientTest, SessionNeverJoinsOneServersClassWithAnothersTime) {
   };
   // The second server's sequenceId is behind the first one's, as that of a delayed copy would be.
   sequence_ids[1] = 20;
-  EXPECT_EQ(run_exchange(1, {.quality = {6, 0x21}}), (std::pair<ClockIdentity, std::uint8_t>{1, 6}));
+  EXPECT_EQ(run_exchange(1, {.quality = {6, 0x21}}),
+            (std::pair<ClockIdentity, std::uint8_t>{1, 6}));
   now += 500ms;
   EXPECT_EQ(run_exchange(2, {}), (std::pair<ClockIdentity, std::uint8_t>{2, kClassFreeRunning}));
 }

@@ -230,7 +230,8 @@ ParentConfig read_ethernet_parent(const TomlTable& root, const TomlTable& table,
   read_source(root, table, parent);
   const bool is_server = node.role == Role::kRelay || node.has_ethernet_port(EthernetRole::kServer);
   if (is_server && !parent.third_party.no_synctree_ancestor) {
-    table.throw_error("role", R"(is "client" on a node that serves, which requires )"
+    table.throw_error("role",
+                      R"(is "client" on a node that serves, which requires )"
                       "third_party.no_synctree_ancestor = true: the clocks on this link carry no "
                       "label, so only you can rule out a loop");
   }
@@ -246,13 +247,15 @@ std::vector<ParentConfig> read_parents(const TomlTable& root, const DaemonConfig
   const std::size_t count =
       values.size() + std::ranges::count(ports, EthernetRole::kClient, &EthernetPortConfig::role);
   if (count == 0 || count > kMaxParentCount) {
-    root.throw_error("parent", fmt::format("must have 1 to {} [[parent]] tables{}, got {}", kMaxParentCount,
-                                           ports.empty() ? "" : " and client ports", count));
+    root.throw_error("parent",
+                     fmt::format("must have 1 to {} [[parent]] tables{}, got {}", kMaxParentCount,
+                                 ports.empty() ? "" : " and client ports", count));
   }
   std::vector<ParentConfig> parents;
   const auto add_parent = [&](const TomlTable& table, ParentConfig parent) {
     for (std::size_t index = 0; index < parents.size(); ++index) {
-      const std::string predicate = "duplicates " + format_parent_table(config.node, parents[index], index);
+      const std::string predicate =
+          "duplicates " + format_parent_table(config.node, parents[index], index);
       if (!parent.ethernet && parents[index].endpoint == parent.endpoint)
         table.throw_error("address", predicate);
       if (parents[index].name == parent.name) table.throw_error("name", predicate);
@@ -546,8 +549,9 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
                                R"(role = "relay" with reference.source = "pulses")");
   }
   if (role == Role::kGrandmaster && config.node.has_ethernet_port(EthernetRole::kClient)) {
-    root.throw_error("ethernet_port", R"(cannot have role = "client" on a grandmaster; for a backup, use )"
-                               R"(role = "relay" with reference.source = "pulses")");
+    root.throw_error("ethernet_port",
+                     R"(cannot have role = "client" on a grandmaster; for a backup, use )"
+                     R"(role = "relay" with reference.source = "pulses")");
   }
   if (role != Role::kGrandmaster) {
     config.node.parents = read_parents(root, config);

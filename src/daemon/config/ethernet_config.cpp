@@ -70,9 +70,11 @@ std::vector<EthernetPortConfig> read_ethernet_ports(const TomlTable& root) {
   return ports;
 }
 
-std::string format_parent_table(const NodeConfig& node, const ParentConfig& parent, std::size_t parent_index) {
+std::string format_parent_table(const NodeConfig& node, const ParentConfig& parent,
+                                std::size_t parent_index) {
   if (!parent.ethernet) return fmt::format("parent[{}]", parent_index);
-  const auto port = std::ranges::find(node.ethernet_ports, parent.interface_name, &EthernetPortConfig::interface_name);
+  const auto port = std::ranges::find(node.ethernet_ports, parent.interface_name,
+                                      &EthernetPortConfig::interface_name);
   return fmt::format("ethernet_port[{}]", port - node.ethernet_ports.begin());
 }
 

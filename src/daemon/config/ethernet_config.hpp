@@ -13,6 +13,7 @@ class TomlTable;
 [[nodiscard]] std::vector<EthernetPortConfig> read_ethernet_ports(const TomlTable& root);
 
 /// Returns the name of the table of `parent`, which has `parent_index` among the node's parents.
-[[nodiscard]] std::string format_parent_table(const NodeConfig& node, const ParentConfig& parent, std::size_t parent_index);
+[[nodiscard]] std::string format_parent_table(const NodeConfig& node, const ParentConfig& parent,
+                                              std::size_t parent_index);
 
 }  // namespace synctree

@@ -84,9 +84,8 @@ std::optional<std::string> find_parent_warning(const NodeConfig& node, std::size
   }
   if (const auto cause = compute_least_bound(node, index, HUGE_VAL, kLeastPeakAge)
                              .describe_excess(node.phase_budget_ns)) {
-    return fmt::format(
-        "the node cannot lock to {} unless the round trip is below {} ns: {}", table,
-        2 * node.phase_budget_ns, *cause);
+    return fmt::format("the node cannot lock to {} unless the round trip is below {} ns: {}", table,
+                       2 * node.phase_budget_ns, *cause);
   }
   if (const auto cause = check_parent(node, index, kTypicalPeakAge))
     return fmt::format("a lock to {} may end between updates: {}", table, *cause);
@@ -126,8 +125,9 @@ LockFeasibility check_lock_feasibility(const DaemonConfig& config) {
   for (std::size_t index = 0; index < node.parents.size(); ++index) {
     if (const auto cause = check_parent(node, index, kLeastPeakAge)) {
       causes.push_back(*cause);
-      result.warnings.push_back(
-          fmt::format("the node cannot lock to {}: {}", format_parent_table(node, node.parents[index], index), *cause));
+      result.warnings.push_back(fmt::format("the node cannot lock to {}: {}",
+                                            format_parent_table(node, node.parents[index], index),
+                                            *cause));
     } else if (const auto warning = find_parent_warning(node, index)) {
       result.warnings.push_back(*warning);
     }

@@ -28,12 +28,10 @@ Duration read_period(const Message& message, std::int8_t profile_log_interval) {
 bool MulticastClient::Server::is_better_than(const Server& other) const {
   const auto compute_rank = [](const Server& server) {
     const GrandmasterData& data = server.grandmaster;
-    return std::tuple{server.is_descendant,
-                      data.quality,
-                      data.priority2,
-                      data.quality.clock_class > kMaxGrandmasterClass ? data.identity : 0,
-                      data.steps_removed,
-                      server.identity};
+    return std::tuple{
+        server.is_descendant, data.quality,
+        data.priority2,       data.quality.clock_class > kMaxGrandmasterClass ? data.identity : 0,
+        data.steps_removed,   server.identity};
   };
   return compute_rank(*this) < compute_rank(other);
 }
@@ -64,12 +62,14 @@ const MulticastClient::Server* MulticastClient::record_announce(MonotonicTime no
     if (servers_.size() == kMaxServerCount && !is_selected) return nullptr;
     if (servers_.size() == kMaxServerCount) servers_.pop_back();
     server = servers_.insert(servers_.end(), Server{.identity = announce.source_port,
-                                              .sequence_id = announce.sequence_id,
-                                              .is_qualified = is_selected});
+                                                    .sequence_id = announce.sequence_id,
+                                                    .is_qualified = is_selected});
   }
-  server->is_qualified |= std::exchange(server->sequence_id, announce.sequence_id) != announce.sequence_id;
+  server->is_qualified |=
+      std::exchange(server->sequence_id, announce.sequence_id) != announce.sequence_id;
   server->grandmaster = announce.grandmaster;
-  server->is_descendant = is_in_path_trace(announce.path_trace, port_.get_identity().clock_identity);
+  server->is_descendant =
+      is_in_path_trace(announce.path_trace, port_.get_identity().clock_identity);
   server->expiry =
       now + kEthernetAnnounceReceiptTimeout * read_period(announce, kEthernetAnnounceLogInterval);
   return &*server;

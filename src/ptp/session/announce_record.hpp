@@ -19,7 +19,8 @@ enum class TimeWarning : std::uint8_t {
 };
 
 /// `path_trace` has 8 bytes for each identity.
-[[nodiscard]] bool is_in_path_trace(std::span<const std::uint8_t> path_trace, ClockIdentity identity);
+[[nodiscard]] bool is_in_path_trace(std::span<const std::uint8_t> path_trace,
+                                    ClockIdentity identity);
 
 class AnnounceRecord {
  public:
@@ -40,7 +41,9 @@ class AnnounceRecord {
   [[nodiscard]] MonotonicTime get_expiry() const { return expiry_; }
   /// Changes whenever the parent's clock may have stepped.
   [[nodiscard]] std::uint32_t get_epoch() const { return epoch_; }
-  [[nodiscard]] bool has_in_path(ClockIdentity identity) const { return is_in_path_trace(path_trace_, identity); }
+  [[nodiscard]] bool has_in_path(ClockIdentity identity) const {
+    return is_in_path_trace(path_trace_, identity);
+  }
   /// Returns the limit on a third-party parent's time error; empty if it lacks a declaration.
   [[nodiscard]] std::optional<double> find_max_error_ns() const;
   /// Call for each reply of a third party, whose request it received at `receive_time`, before

@@ -43,7 +43,7 @@ class ParentService {
                                                  const Message& message) const = 0;
   /// Takes each message that matches.
   [[nodiscard]] virtual Admission admit_message(MonotonicTime now, const IncomingPacket& packet,
-                                           const Message& message) = 0;
+                                                const Message& message) = 0;
   /// Returns the premises of the newest answer to a grant request, once.
   [[nodiscard]] virtual std::optional<Premises> take_premises() = 0;
 

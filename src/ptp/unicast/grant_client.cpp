@@ -144,13 +144,15 @@ SenderMatch GrantClient::match_sender(const IncomingPacket& packet, const Messag
 }
 
 Admission GrantClient::admit_message(MonotonicTime now, const IncomingPacket& packet,
-                                const Message& message) {
+                                     const Message& message) {
   if (message.type == MessageType::kAnnounce) stall_start_ = MonotonicTime::max();
   if (message.type == MessageType::kSignaling && message.is_addressed_to(port_->get_identity()))
     handle_signaling(now, message);
   if (message.reply) rate_limit_ = message.reply->rate_limit;
   // A shorter Sync passes store-and-forward switches in less than the link's minimum delay.
-  return message.type == MessageType::kSync && is_undersized(event_format_, packet.payload.size()) ? Admission::kRejected : Admission::kAccepted;
+  return message.type == MessageType::kSync && is_undersized(event_format_, packet.payload.size())
+             ? Admission::kRejected
+             : Admission::kAccepted;
 }
 
 bool GrantClient::is_from_other_port(const Endpoint& source, const Message& message) const {

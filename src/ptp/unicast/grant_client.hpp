@@ -33,7 +33,7 @@ class GrantClient final : public ParentService {
   [[nodiscard]] SenderMatch match_sender(const IncomingPacket& packet,
                                          const Message& message) const override;
   [[nodiscard]] Admission admit_message(MonotonicTime now, const IncomingPacket& packet,
-                                   const Message& message) override;
+                                        const Message& message) override;
   void handle_signaling(MonotonicTime now, const Message& message);
   [[nodiscard]] std::optional<Premises> take_premises() override {
     return std::exchange(premises_, {});
