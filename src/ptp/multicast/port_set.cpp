@@ -62,8 +62,13 @@ void EthernetPortSet::handle_timestamp(std::size_t port_index, TimestampToken to
 }
 
 void EthernetPortSet::handle_timeout(Instant now, const GrandmasterData& grandmaster) {
-  const GrandmasterData announced =
-      announced_quality_.update_data(now, snapshot_, grandmaster, identity_);
+  // A grandmaster is locked shortly before its first lease, and would start with a degraded class.
+  const bool awaits_lease = grandmaster.quality.clock_class == kClassLockedGrandmaster &&
+                            now.oscillator > snapshot_.status.chain_expiry;
+  is_announcing_ = snapshot_.serving && (is_announcing_ || !awaits_lease);
+  std::optional<GrandmasterData> announced;
+  if (is_announcing_)
+    announced = announced_quality_.update_data(now, snapshot_, grandmaster, identity_);
   for (const Entry& entry : entries_) {
     if (entry.server) entry.server->handle_timeout(now, announced);
   }

@@ -54,6 +54,7 @@ class EthernetPortSet {
   ClockIdentity identity_ = 0;
   std::vector<Entry> entries_;
   AnnouncedQuality announced_quality_;
+  bool is_announcing_ = false;
   MonotonicTime next_timeout_ = MonotonicTime::max();
 };
 

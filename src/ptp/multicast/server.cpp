@@ -52,13 +52,13 @@ void MulticastServer::handle_timestamp(TimestampToken token, OscillatorTime tran
   port_.send_message(follow_up);
 }
 
-void MulticastServer::handle_timeout(Instant now, const GrandmasterData& announced) {
-  const bool is_serving = snapshot_.serving && port_.has_link();
+void MulticastServer::handle_timeout(Instant now, const std::optional<GrandmasterData>& announced) {
+  const bool is_serving = announced && port_.has_link();
   // Announce is first, so that a client knows the quality of the time after a pause.
   if (advance_schedule(next_announce_time_, now.monotonic,
                        to_period(kEthernetAnnounceLogInterval))) {
     status_.announced.reset();
-    if (is_serving) send_announce(announced);
+    if (is_serving) send_announce(*announced);
     const auto is_expired = [&](const auto& entry) {
       return now.monotonic - entry.second.request_time > kClientTimeout;
     };

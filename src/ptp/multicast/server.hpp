@@ -24,8 +24,8 @@ class MulticastServer {
   /// Ignores every message but Delay_Req: a serving port never follows another clock.
   void handle_message(Instant now, const IncomingFrame& frame, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
-  /// `announced` is what an Announce at `now` must state.
-  void handle_timeout(Instant now, const GrandmasterData& announced);
+  /// `announced` is what an Announce at `now` must state. Without it, nothing is sent.
+  void handle_timeout(Instant now, const std::optional<GrandmasterData>& announced);
   [[nodiscard]] MonotonicTime get_next_timeout() const {
     return std::min(next_announce_time_, next_sync_time_);
   }
