@@ -42,8 +42,9 @@ TEST_F(GrantClientTest, RequestsTheLeastRateOfTheProfileFromAThirdParty) {
 TEST_F(GrantClientTest, ObeysTheNewestRateLimitDownToTheMinimum) {
   const auto receive_limit = [&](RateLimit limit) {
     const Bytes payload(kEventMessageSize);
-    EXPECT_TRUE(
-        client.admit_message(now, {.payload = payload}, {.reply = ReplyTlv{.rate_limit = limit}}));
+    EXPECT_EQ(
+        client.admit_message(now, {.payload = payload}, {.reply = ReplyTlv{.rate_limit = limit}}),
+        Admission::kAccepted);
   };
   negotiate_rate(16, SessionTlv{});
   receive_limit(RateLimit::from_rate_hz(4));
