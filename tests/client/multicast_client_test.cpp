@@ -118,6 +118,7 @@ TEST_F(MulticastClientTest, SendsAtTheProfilesRateUnlessTheServerLowersIt) {
 
 TEST_F(MulticastClientTest, SessionNeverJoinsOneServersClassWithAnothersTime) {
   ParentSession session({}, std::make_unique<MulticastClient>(port), 1, 0);
+  session.set_has_time(false);
   std::uint16_t request_id = 0;
   const auto run_exchange = [&](ClockIdentity sender, const GrandmasterData& data) {
     const auto receive_message = [&](const Message& message) {
