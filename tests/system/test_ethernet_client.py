@@ -48,6 +48,7 @@ def add_cable(site, first_name, second_name):
 
 def wait_for_grandmaster(daemon, number):
     daemon.wait_for_status(state="locked", grandmaster=f"020000.fffe.0000{number:02x}")
+    daemon.run_ctl("wait-locked")
     assert read_checked_page(daemon).bound_ns <= PHASE_BUDGET_NS
 
 
@@ -98,7 +99,9 @@ def test_relay_below_a_boundary_clock_serves_unicast_and_follows_its_health(netw
 
 def test_radio_changes_between_a_port_and_a_unicast_parent(site, grandmaster, radio):
     site.add_ports(radio, local_priority=1, **CLIENT_PORT)
-    start_vendor_grandmaster(site, 1, "peer0", settings="clockAccuracy 0x21\n")
+    start_vendor_grandmaster(
+        site, 1, "peer0", settings="clockAccuracy 0x20\noffsetScaledLogVariance 0\n"
+    )
     identity = site.start_daemon(grandmaster).get_status()["identity"]
     site.start_daemon(radio).wait_for_usable_sources()
     wait_for_grandmaster(radio, 1)
@@ -136,6 +139,7 @@ def test_radio_locks_below_a_serving_port(site, grandmaster, client):
     client.config["ethernet_port"] = [{"interface": "peer0", "role": "client"}]
     identity = site.start_daemon(grandmaster).get_status()["identity"]
     site.start_daemon(client).wait_for_status(state="locked", grandmaster=identity)
+    client.run_ctl("wait-locked")
 
     grandmaster.send_signal(signal.SIGSTOP)
     client.wait_for_status(state="holdover")
@@ -157,7 +161,7 @@ def test_relay_refuses_its_own_time_from_a_ring_of_two_boundary_clocks(network, 
     for daemon in (grandmaster, relay):
         site.start_daemon(daemon)
     wait_until(
-        lambda: get_source(relay, "ethernet:port1")["condition"] == "loop-rule",
+        lambda: get_source(relay, "ethernet:port1")["condition"] == "loop_rule",
         "the relay finds itself in the ring's PATH_TRACE",
     )
 
@@ -165,7 +169,9 @@ def test_relay_refuses_its_own_time_from_a_ring_of_two_boundary_clocks(network, 
     relay.wait_for_status(state="holdover")
     time.sleep(5)
     assert relay.read_state_changes()[-1] == "holdover"
-    assert "ethernet:port1" not in [event["parent"] for event in relay.read_events("source_changed")]
+    assert "ethernet:port1" not in [
+        event["parent"] for event in relay.read_events("source_changed")
+    ]
 
     start_vendor_grandmaster(site, 3, "core0")
     wait_for_grandmaster(relay, 3)
