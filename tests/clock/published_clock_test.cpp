@@ -151,7 +151,7 @@ TEST_F(PublishedClockTest, LockNeedsRoomForThePeakOfTheOutputError) {
   EXPECT_EQ(read_clock().state, ClockState::kHoldover);
 }
 
-// See the README's known issues: 72 ppm of a steered oscillator take the whole default budget.
+// See docs/known-issues.md: 72 ppm of a steered oscillator take the whole default budget.
 TEST_F(PublishedClockTest, KnownFailureOutputErrorKeepsANarrowBoundInHoldover) {
   output_error_ns = 72 * 70;
   EXPECT_EQ(run_until_locked(60s, 500), kUpdatePeriod);

@@ -1,4 +1,4 @@
-// Expected failures of a client, each with a ceiling, for the README's known issues.
+// Expected failures of a client, each with a ceiling, for docs/known-issues.md.
 #include <gtest/gtest-spi.h>
 
 #include "tests/node/lifecycle_test.hpp"
