@@ -17,7 +17,7 @@ namespace {
 
 constexpr Duration kPollInterval = 200us;
 // Further rounds collect the replies and transmit timestamps of the last measured round.
-constexpr int kTrailingRoundCount = 4;
+constexpr int kTrailingRoundCount = 10;
 constexpr std::uint32_t kFloodAddressCount = 1U << 18;
 constexpr ClockIdentity kFirstIdentity = 0x0A00'00FF'FE00'0000;
 

@@ -48,7 +48,7 @@ int run_command(int argc, char** argv) {
   std::string server_address;
   std::string first_address;
   CLI::App app(
-      "Offers PTP or NTP load, 16 exchanges per second and client, and checks every reply.");
+      "Offers PTP or NTP load, up to 16 exchanges per second and client, and checks every reply.");
   app.add_option("--server", server_address, "Server address")->required()->check(CLI::ValidIPV4);
   app.add_option("--first-address", first_address, "First client address, in a local route")
       ->required()

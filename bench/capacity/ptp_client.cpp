@@ -20,7 +20,8 @@ Message make_grant_request(bool short_exchange, bool is_standby) {
       {NegotiationAction::kRequest, MessageType::kSync, log_interval, kGrantDurationS},
       {NegotiationAction::kRequest, MessageType::kDelayResp, log_interval, kGrantDurationS}};
   if (short_exchange)
-    message.session = SessionTlv{.is_standby = is_standby, .short_exchange = true};
+    message.session = SessionTlv{
+        .is_standby = is_standby, .short_exchange = true, .rate_need = RateNeed::kNormal};
   return message;
 }
 
@@ -30,6 +31,8 @@ PtpClient::PtpClient(LoadContext& context, const PortConfig& port_config, Packet
       port_(port_config, sink),
       first_sequence_id_(static_cast<std::uint16_t>(port_config.identity)),
       is_standby_(is_standby),
+      request_credit_(static_cast<float>(port_config.identity % kRoundsPerSecond) /
+                      kRoundsPerSecond),
       next_grant_request_round_(static_cast<int>(port_config.identity % (kRoundsPerSecond + 1))) {}
 
 void PtpClient::start_round(int round, Duration now) {
@@ -49,6 +52,9 @@ void PtpClient::start_round(int round, Duration now) {
   }
   const ClockIdentity identity = port_.get_identity().clock_identity;
   if (!has_grant || (is_standby_ && (identity + round) % kStandbyRoundInterval != 0)) return;
+  request_credit_ += request_share_;
+  if (request_credit_ < 1) return;
+  request_credit_ -= 1;
   requests_[sequence_id % kWindowSize] = {.round = round, .send_time = now};
   Message message;
   message.type = MessageType::kDelayReq;
@@ -98,7 +104,15 @@ bool PtpClient::handle_message(const Message& message, Duration receive_time) {
   }
 }
 
+void PtpClient::apply_limit(RateLimit limit) {
+  if (std::exchange(rate_limit_, limit) == limit) return;
+  request_share_ = limit.is_stated()
+                       ? std::min(static_cast<float>(limit.to_rate_hz()) / kRoundsPerSecond, 1.0F)
+                       : 1;
+}
+
 bool PtpClient::handle_signaling(const Message& message) {
+  apply_limit(message.rate_limit);
   for (const NegotiationTlv& answer : message.negotiations) {
     if (answer.message_type != MessageType::kDelayResp) continue;
     const int round_count = static_cast<int>(answer.duration_s) * kRoundsPerSecond;
@@ -142,6 +156,7 @@ bool PtpClient::handle_short_reply(const Message& message, Duration receive_time
       !handle_reply(message.sequence_id, raw_receive_time - context_.raw_offset, receive_time)) {
     return false;
   }
+  apply_limit(reply.rate_limit);
   if (!reply.previous_transmit_time) return true;
   Request* previous = find_request(reply.previous_sequence_id);
   if (previous == nullptr || !previous->reply_time) return true;  // That reply was lost.

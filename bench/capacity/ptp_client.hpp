@@ -40,6 +40,7 @@ class PtpClient final : public LoadClient {
   bool handle_short_reply(const Message& message, Duration receive_time);
   bool handle_sync_part(const Message& message, Duration receive_time);
 
+  void apply_limit(RateLimit limit);
   void record_sync(Duration delay);
   [[nodiscard]] Request* find_request(std::uint16_t sequence_id);
   [[nodiscard]] std::optional<Duration> convert_timestamp(const Message& message) const;
@@ -48,6 +49,9 @@ class PtpClient final : public LoadClient {
   MessagePort port_;
   std::uint16_t first_sequence_id_;  ///< Of Delay_Req. It differs between clients, as for radios.
   bool is_standby_;
+  RateLimit rate_limit_;
+  float request_share_ = 1;  ///< Of the rounds, under `rate_limit_`.
+  float request_credit_;
   bool is_measured_ = false;
   bool is_cancelled_ = false;
   int round_ = 0;

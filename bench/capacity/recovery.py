@@ -6,7 +6,7 @@ import time
 from contextlib import AbstractContextManager
 
 from processes import Process, pin_command, start_process
-from testbed import CLIENT_RATE_HZ, SHORT_EXCHANGE, Result, Testbed
+from testbed import SHORT_EXCHANGE, Result, Testbed
 
 SAMPLE_INTERVAL_S = 3
 OUTAGE_S = 15
@@ -20,18 +20,19 @@ def start_load(testbed: Testbed, client_count: int) -> AbstractContextManager[Pr
 
 
 def sample_service(testbed: Testbed, duration_s: int) -> Result:
-    """Return the relay's client count at each sample, and the share of their rate that it sent."""
-    first_status, start_s = testbed.read_relay_status(), time.monotonic()
-    client_counts = []
-    while time.monotonic() < start_s + duration_s:
+    """Return the relay's client count and mean reply rate per client at each sample."""
+    status = testbed.read_relay_status()
+    client_counts, rates_hz = [], []
+    for _ in range(duration_s // SAMPLE_INTERVAL_S):
+        previous_count, start_s = status["counters"]["reply_count"], time.monotonic()
         time.sleep(SAMPLE_INTERVAL_S)
         status = testbed.read_relay_status()
+        reply_rate_hz = (status["counters"]["reply_count"] - previous_count) / (time.monotonic() - start_s)
         client_counts.append(status["active_client_count"])
-    reply_count = status["counters"]["reply_count"] - first_status["counters"]["reply_count"]
-    granted_rate_hz = CLIENT_RATE_HZ * max(1, sum(client_counts)) / len(client_counts)
+        rates_hz.append(round(reply_rate_hz / max(1, client_counts[-1]), 1))
     return {
         "client_counts": client_counts,
-        "reply_ratio": round(reply_count / (time.monotonic() - start_s) / granted_rate_hz, 2),
+        "rates_hz": rates_hz,
         "granted_capacity_ratio": round(status["granted_capacity_ratio"], 2),
         "alarms": list(status.get("alarms", {})),
     }

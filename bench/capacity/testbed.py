@@ -30,7 +30,6 @@ SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
 SHORT_EXCHANGE = "--protocol=short"
 WARMUP_S = 5
 CLIENT_RATE_HZ = 16
-MAX_CLIENTS = 1_000_000
 
 Result = dict[str, Any]
 ServerFactory = Callable[[], AbstractContextManager[Process]]
@@ -48,6 +47,12 @@ def start_daemon(command_prefix: list[str], config: Path) -> Iterator[Process]:
         if subprocess.call(wait_command, stdout=subprocess.DEVNULL) != 0:
             sys.exit(f"the {config.stem} did not lock:\n{log_path.read_text()}")
         yield process
+
+
+def read_status(config: Path) -> Result:
+    command = [f"{BIN_DIRECTORY}/synctreectl", f"--config={config}", "status", "--json"]
+    status: Result = json.loads(subprocess.check_output(command))
+    return status
 
 
 def write_sa_file(directory: Path, algorithm: str) -> Path:
@@ -87,21 +92,22 @@ class Testbed:
     # In the split topology: the kernel thread that receives for the server.
     receive_thread_ids: list[int] = field(default_factory=list)
 
-    def write_config(self, role: str, tables: str) -> Path:
+    def write_config(self, role: str, tables: str, index: int = 0) -> Path:
+        """`index` distinguishes several daemons of one role."""
         address, port = ENDPOINTS[role]
+        name = f"{role}-{index}" if index else role
         if self.sa_file:
             tables += f'[authentication]\nsa_file = "{self.sa_file}"\nspp = 1\nactive_key_id = 1\n'
-        path = self.directory / f"{role}.toml"
+        path = self.directory / f"{name}.toml"
         path.write_text(
             f'role = "{role}"\nphase_budget_ns = 50000\n'
-            f'[paths]\nclock_page = "{role}.page"\ncontrol_socket = "{role}.sock"\n'
-            f'[network]\naddress = "{address}"\nport = {port}\n{tables}'
+            f'[paths]\nclock_page = "{name}.page"\ncontrol_socket = "{name}.sock"\n'
+            f'[network]\naddress = "{address}"\nport = {port + 2 * index}\n{tables}'
         )
         return path
 
     def write_relay_config(self, **server_settings: int) -> Path:
         table = {
-            "max_clients": MAX_CLIENTS,
             "worker_count": self.settings.core_count,
             **({"fast_path": False} if self.settings.uses_udp else {}),
             **server_settings,
@@ -158,18 +164,16 @@ class Testbed:
         ):
             time.sleep(0.1)
 
-    def has_relay_lost_lock(self) -> bool:
-        """Return whether the relay has logged a holdover, and if so print its log."""
-        log = (self.directory / "relay.log").read_text()
+    def has_lost_lock(self, name: str) -> bool:
+        """Return whether the daemon has logged a holdover, and if so print its log."""
+        log = (self.directory / f"{name}.log").read_text()
         if all(json.loads(line).get("state") != "holdover" for line in log.splitlines()):
             return False
-        print(f"the relay lost its lock:\n{log}", file=sys.stderr)
+        print(f"the {name} lost its lock:\n{log}", file=sys.stderr)
         return True
 
     def read_relay_status(self) -> Result:
-        command = [f"{BIN_DIRECTORY}/synctreectl", f"--config={self.directory}/relay.toml"]
-        status: Result = json.loads(subprocess.check_output([*command, "status", "--json"]))
-        return status
+        return read_status(self.directory / "relay.toml")
 
     def make_load_command(self, client_count: int, duration_s: int, *options: object) -> list[str]:
         command = pin_command(

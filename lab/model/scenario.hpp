@@ -174,7 +174,8 @@ struct ScenarioNode {
   std::optional<ClassIndex> burst_down;
   std::optional<ClassIndex> burst_up;
   std::uint32_t max_clients = 4096;  ///< After `radio_scale`.
-  Interval start_s;                  ///< `NodeTimeline` has the drawn boot time.
+  std::optional<double> max_exchange_rate_hz;
+  Interval start_s;  ///< `NodeTimeline` has the drawn boot time.
   bool lock_required = true;
   bool third_party = false;           ///< Serves only the standard exchange, without synctree TLVs.
   std::vector<std::uint32_t> events;  ///< Ascending indices of the events that name this node.

@@ -137,6 +137,8 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                           {"relay_networks", toml::array{"127.0.0.0/8"}},
                                           {"poll_interval_ms", to_seconds(poll_interval) * 1e3},
                                           {"max_clients", config.server.max_clients}});
+    if (const double rate_hz = config.server.max_exchange_rate_hz; std::isfinite(rate_hz))
+      document["server"].as_table()->insert("max_exchange_rate_hz", rate_hz);
   }
   if (const auto& keys = config.port.authentication) {
     document.insert("authentication", toml::table{{"sa_file", std::string("../") + kSaFileName},

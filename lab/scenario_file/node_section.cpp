@@ -53,6 +53,7 @@ ScenarioNode read_node(const TomlTable& table, const Scenario& scenario) {
   const double max_clients = scale_count(table.get_integer("max_clients", node.max_clients),
                                          std::max(scenario.radio_scale, 1.0));
   node.max_clients = static_cast<std::uint32_t>(std::min<double>(max_clients, kMaxNodeCount));
+  node.max_exchange_rate_hz = table.find_number("max_exchange_rate_hz", {16, 1e9});
   node.start_s = get_interval(table, "start_s", {}, kTimeRange);
   node.lock_required = table.get_boolean("lock_required", true);
   node.gnss_error_ns = table.find_number("gnss_error_ns", {0, 1e9});

@@ -13,6 +13,7 @@
 #include "lab/sweep/random_faults.hpp"
 #include "lab/sweep/random_operations.hpp"
 #include "lab/sweep/random_outage.hpp"
+#include "lab/sweep/random_overload.hpp"
 #include "lab/sweep/random_topology.hpp"
 
 namespace synctree::lab {
@@ -172,6 +173,10 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
   if (!options.uses_basic_keys && !options.omits_operations && outage_random.draw_bernoulli(0.1))
     redraw_until(true, schedule,
                  [&](Schedule& candidate) { add_outage(outage_random, candidate); });
+  // The checker's duration of a survey assumes that the server grants its rate.
+  RandomChoices overload_random(derive_seed(derive_seed(seed, index), 39));
+  if (!options.uses_basic_keys && !result.is_surveyed && overload_random.draw_bernoulli(0.2))
+    add_overload(overload_random, schedule);
   if (options.breaks_limits) {
     redraw_until(false, schedule, [&](Schedule& candidate) {
       result.fault_kind = add_fault(random, candidate);

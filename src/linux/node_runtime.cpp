@@ -350,10 +350,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     return parent_interface_indices_[name];
   }
 
-  /// The workers' values of `max_clients` add up to that of `config`.
+  /// The workers' values of `max_clients` and `max_exchange_rate_hz` add up to those of `config`.
   [[nodiscard]] NodeConfig make_worker_config(NodeConfig config, std::uint32_t index) {
     const std::uint32_t total = config.server.max_clients;
     config.server.max_clients = total / worker_count_ + (index < total % worker_count_ ? 1 : 0);
+    config.server.max_exchange_rate_hz /= worker_count_;
     config.server.allows_short_exchange = oscillator_.get_driver_traits().stamps_one_step_sync;
     for (ParentConfig& parent : config.parents) {
       if (parent.ethernet) continue;

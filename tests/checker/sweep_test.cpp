@@ -41,6 +41,8 @@ TEST(Sweep, CoversEveryActionAndModelWithinTheDeclaredLimits) {
         "authentication short_exchange square_drift_ppb_per_s timestamp_bias_ns max_clients");
     for (std::string word; words >> word;) EXPECT_NE(texts.find(word), std::string::npos) << word;
     EXPECT_EQ(texts.find("floor_window_s") == std::string::npos, links == LinkSelection::kProven);
+    EXPECT_EQ(texts.find("max_exchange_rate_hz") != std::string::npos,
+              links == LinkSelection::kProven);
   }
 }
 

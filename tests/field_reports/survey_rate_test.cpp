@@ -16,7 +16,7 @@ TEST(SurveyRate, ClientSlowsDownWhenItsServerAdmitsAnother) {
   EXPECT_EQ(fast_client.get_status().parents.at(0).rate_hz, 64);
   const auto& late_client = network.add_host(Role::kRadio, {0});
   network.run_for(1s);
-  EXPECT_EQ(fast_client.get_status().parents.at(0).rate_hz, 32);
+  EXPECT_NEAR(fast_client.get_status().parents.at(0).rate_hz, 45.3, 0.1);
   network.run_for(kFirstLockTimeout);
   EXPECT_TRUE(fast_client.is_locked() && late_client.is_locked());
 }

@@ -117,7 +117,7 @@ TEST_F(NodeRuntimeTest, ClientThatBecomesAParentLeavesItsWorker) {
   EXPECT_TRUE(wait_until(loop, has_all_clients));
 }
 
-TEST_F(NodeRuntimeTest, EachWorkerDeniesGrantsAboveItsCpuLimit) {
+TEST_F(NodeRuntimeTest, EachWorkerLowersRatesToItsCpuLimit) {
   RuntimeConfig config = make_runtime_config(kRelayHost, 2);
   config.max_cpu_percent = 0;  // Leaves the minimum capacity: 50 radios in the standard exchange.
   const NodeRuntime relay(loop, config, make_node_config(Role::kRelay, kRelayHost));
@@ -127,12 +127,14 @@ TEST_F(NodeRuntimeTest, EachWorkerDeniesGrantsAboveItsCpuLimit) {
     radio_config.parents.front().short_exchange = false;
     radios.emplace_back(loop, make_runtime_config(host), radio_config);
   }
-  ASSERT_TRUE(wait_until(loop, [&] { return relay.list_clients().size() >= 100; }));
-  const std::uint64_t denial_count = relay.get_status().server.denial_count;
-  ASSERT_TRUE(wait_until(
-      loop, [&] { return relay.get_status().server.denial_count >= denial_count + 16; }));
-  EXPECT_EQ(relay.list_clients().size(), 100);
-  EXPECT_NEAR(relay.get_status().server.granted_capacity_ratio, 0.995, 0.001);
+  ASSERT_TRUE(wait_until(loop, [&] {
+    const auto clients = relay.list_clients();
+    double total_rate_hz = 0;
+    for (const ClientStatus& client : clients) total_rate_hz += client.rate_hz;
+    return clients.size() == 160 && total_rate_hz > 85 * 16 && total_rate_hz < 103 * 16;
+  }));
+  EXPECT_EQ(relay.get_status().server.preemption_count, 0);
+  EXPECT_GT(relay.get_status().server.granted_capacity_ratio, 1.5);
 }
 
 TEST_F(NodeRuntimeTest, RestartedRadioContinuesItsPageInHoldover) {

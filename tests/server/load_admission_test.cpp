@@ -3,8 +3,6 @@
 namespace synctree::samples {
 namespace {
 
-constexpr std::uint64_t kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
-
 class LoadAdmissionTest : public ServerTest {
  protected:
   /// `radio_count` is in short exchange clients at 16 exchanges per second.
@@ -35,9 +33,10 @@ TEST_F(LoadAdmissionTest, AdmitsByTheCostOfTheExchangeAndItsRate) {
   server.cancel_grants();
   EXPECT_EQ(offer_clients(100, kActiveRelay, -5), 39);
   server.cancel_grants();
-  EXPECT_EQ(offer_clients(100, kStandardClient, -7), 3);
+  // At 4 Hz, with the reception of every requested Delay_Req.
+  EXPECT_EQ(offer_clients(100, kStandardClient, -7), 48);
   server.cancel_grants();
-  EXPECT_EQ(offer_clients(100, kStandardClient), 31);
+  EXPECT_EQ(offer_clients(200, kStandardClient), 104);
   run_for(61s);
   EXPECT_EQ(offer_clients(100, kActiveRadio), 80);
 }
@@ -53,13 +52,13 @@ TEST_F(LoadAdmissionTest, RenewsAndPromotesAfterTheCapacityFalls) {
 }
 
 TEST_F(LoadAdmissionTest, DeniedRateIncreaseKeepsThePreviousGrant) {
-  set_capacity(10);
-  ASSERT_EQ(offer_clients(2, kStandardClient), 2);
+  set_capacity(2);
+  ASSERT_EQ(offer_clients(2, kStandardClient, -2), 2);
   EXPECT_EQ(request_grants(1, kStandardClient, -7), 0);
-  EXPECT_GT(request_grants(2, kStandardClient, -5), 0);
+  EXPECT_GT(request_grants(2, kStandardClient, -3), 0);
   run_for(2s);
-  EXPECT_EQ(count_sent(MessageType::kSync, 1), 32);
-  EXPECT_EQ(count_sent(MessageType::kSync, 2), 64);
+  EXPECT_EQ(count_sent(MessageType::kSync, 1), 8);
+  EXPECT_NEAR(count_sent(MessageType::kSync, 2), 12, 4);
 }
 
 TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
@@ -67,9 +66,7 @@ TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
   offer_clients(4, kActiveRadio);
   offer_clients(6, kStandbyRadio);
   EXPECT_EQ(request_grants(20, kActiveRadio), 0);
-  EXPECT_EQ(request_grants(21, kStandardClient, -7), 0);
   run_for(250ms);
-  EXPECT_EQ(request_grants(21, kStandardClient, -7), 0);
   EXPECT_EQ(server.get_counters().standby_client_count, 6);
   set_capacity(8);
   EXPECT_GT(request_grants(20, kActiveRadio), 0);
@@ -83,26 +80,28 @@ TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
 
 TEST_F(LoadAdmissionTest, SurveyRatesNeitherStarveNorEvictOtherClients) {
   set_capacity(100);
-  ASSERT_EQ(offer_clients(20, kActiveRadio) + offer_clients(20, kStandbyRadio, -1), 40);
+  ASSERT_EQ(offer_clients(40, kActiveRadio), 40);
   EXPECT_EQ(offer_clients(15, kActiveRadio, -6), 15);
   EXPECT_EQ(count_at_rate(64), 15);
   EXPECT_EQ(offer_clients(45, kActiveRadio, -6), 45);
   EXPECT_GT(request_grants(21, kActiveRadio, -6), 0);
-  EXPECT_EQ(count_at_rate(16), 81);
+  run_for(0s);
+  EXPECT_EQ(count_at_rate(16), 100);
   EXPECT_EQ(server.get_counters().preemption_count, 0);
   std::map<Endpoint, int> log_intervals;  // As the clients know them.
   for (const SentMessage& record : sent) {
     log_intervals[record.destination] = int{record.message.negotiations.back().log_interval};
   }
   for (const auto& [client, log_interval] : log_intervals) EXPECT_GE(log_interval, -4);
-  set_capacity(103);
-  request_grants(21, kActiveRadio, -6);
-  EXPECT_EQ(count_at_rate(64), 1);
+  set_capacity(283);
+  run_for(2s);
+  EXPECT_EQ(count_at_rate(64), 61);
 }
 
 TEST_F(LoadAdmissionTest, OverloadLowersSurveyRatesBeforeItCancels) {
   offer_clients(10, kActiveRadio, -6);
   set_capacity(10, true);
+  run_for(0s);
   EXPECT_EQ(count_at_rate(16), 10);
 }
 

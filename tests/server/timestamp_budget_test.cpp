@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kExchangePeriod = 62'500us;
 constexpr int kRoundsPerSample = 4;
-constexpr double kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
 constexpr SessionTlv kSparseRadio{.short_exchange = true, .accepts_sparse_timestamps = true};
 
 class TimestampBudgetTest : public ServerTest {
@@ -21,8 +20,7 @@ class TimestampBudgetTest : public ServerTest {
     std::map<std::uint32_t, int> stamped_counts;
     for (int sample_index = 0; sample_index < sample_count; ++sample_index) {
       for (int round = 0; round < kRoundsPerSample; ++round) run_round(stamped_counts);
-      server.set_load({.work_rate = get_client_count() * 16 * kShortExchangeWork,
-                       .interval = kRoundsPerSample * kExchangePeriod,
+      server.set_load({.interval = kRoundsPerSample * kExchangePeriod,
                        .max_timestamp_rate = max_timestamp_rate});
     }
     return stamped_counts;

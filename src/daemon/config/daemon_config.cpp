@@ -343,6 +343,8 @@ void read_server(const TomlTable& table, DaemonConfig& config) {
     server.allowed_networks.push_back(to_network(network));
   }
   server.max_clients = table.get_integer("max_clients", server.max_clients, {0, 1e6});
+  if (const auto rate_hz = table.find_number("max_exchange_rate_hz", {16, 1e9}))
+    server.max_exchange_rate_hz = *rate_hz;
   server.max_clients_per_address =
       table.get_integer("max_clients_per_address", server.max_clients_per_address, {1, 1e6});
   if (const auto networks = table.find_value("relay_networks")) {

@@ -152,6 +152,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"standby_client_count", status.server.standby_client_count},
           {"granted_capacity_ratio", status.server.granted_capacity_ratio},
           {"radio_timestamp_ratio", status.server.radio_timestamp_ratio},
+          {"radio_rate_limit_hz", status.server.radio_rate_limit_hz},
           {"counters", encode_counters(status, counters)},
           {"local_reference", encode_reference(status)},
           {"sources", std::move(sources)}};

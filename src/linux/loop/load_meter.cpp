@@ -9,7 +9,8 @@ namespace {
 // A time constant of 2 s.
 constexpr double kSmoothingFactor = 0.125;
 // Denied clients retry, so admission would follow every peak of the estimate. For a minute after
-// the thread was near its CPU limit, the work rate limit therefore rises by at most 0.2% a second.
+// the thread was near its CPU limit, the limit for admission therefore rises by at most 0.2% a
+// second.
 constexpr double kNearLimitRatio = 0.9;
 constexpr Duration kSlowRiseDuration = 1min;
 constexpr double kSlowRiseFactor = 1.0005;
@@ -68,8 +69,11 @@ ServerLoad LoadMeter::sample_load(MonotonicTime now, Duration cpu_time,
         std::max(load.work_rate, previous_work_rate_);  // One may contain a stall.
   }
   previous_work_rate_ = load.work_rate;
-  load.max_work_rate = static_cast<std::uint64_t>(
-      std::max(std::min(update_cpu_limit(now), compute_overload_limit(now)), kMinWorkRate));
+  const double limit =
+      std::max(std::min(update_cpu_limit(now), compute_overload_limit(now)), kMinWorkRate);
+  const double admission_limit = std::min(limit, slow_rise_limit_);
+  load.max_work_rate = static_cast<std::uint64_t>(admission_limit);
+  load.elastic_work_rate = limit - admission_limit;
   return load;
 }
 
@@ -96,7 +100,7 @@ double LoadMeter::update_cpu_limit(MonotonicTime now) {
   } else if (now >= slow_rise_end_ || cpu_share < kUnloadedRatio * max_cpu_share_) {
     slow_rise_limit_ = std::numeric_limits<double>::infinity();
   }
-  return std::min(estimate, slow_rise_limit_);
+  return estimate;
 }
 
 }  // namespace synctree

@@ -44,6 +44,7 @@ class LoadMeter {
     bool has_shed_request = false;
   };
 
+  /// Updates `slow_rise_limit_`, and returns the estimate without it.
   [[nodiscard]] double update_cpu_limit(MonotonicTime now);
   [[nodiscard]] double compute_overload_limit(MonotonicTime now) const;
 

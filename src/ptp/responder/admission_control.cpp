@@ -21,17 +21,8 @@ constexpr Duration kPurgeInterval = 1s;
 constexpr Duration kDrainDelay = 1s;
 constexpr Duration kDrainGroupInterval = 125ms;
 constexpr std::uint32_t kDrainGroupCount = 16;
-
-std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
-  return minuend - std::min(minuend, subtrahend);
-}
-
-Message make_signaling(const Grantee& grantee, std::uint16_t sequence_id) {
-  return {.type = MessageType::kSignaling,
-          .sequence_id = sequence_id,
-          .target_port = grantee.identity,
-          .session = grantee.session};
-}
+// A stall of any length affects two samples at most.
+constexpr int kOverloadSampleCount = 3;
 
 }  // namespace
 
@@ -55,13 +46,18 @@ void AdmissionControl::reconfigure(MonotonicTime now, const ServerConfig& config
   while (table_.get_size() > config_.max_clients) cancel_grantee(table_.get_lowest_grantee());
 }
 
-void AdmissionControl::set_load(MonotonicTime now, const ServerLoad& load) {
+void AdmissionControl::set_load(const ServerLoad& load) {
   load_ = load;
-  if (!load.is_overloaded) return;
-  const std::uint64_t kept_rate =
-      std::max(load.max_work_rate, static_cast<std::uint64_t>(kKeptWorkShare * load.work_rate));
-  reclaim_surplus(now, subtract_saturating(table_.get_work_rate(), kept_rate));
-  while (table_.get_work_rate() > kept_rate) preempt_lowest_grantee();
+  const double min_timestamp_rate = table_.get_demand().compute_cost(0, 0).timestamps;
+  const bool lacks_timestamps =
+      min_timestamp_rate > load.max_timestamp_rate.value_or(min_timestamp_rate);
+  timestamp_overload_count_ = lacks_timestamps ? timestamp_overload_count_ + 1 : 0;
+  ResourceRates limit = table_.get_reservation();
+  if (load.is_overloaded)
+    limit.work = std::max(static_cast<double>(load.max_work_rate), kKeptWorkShare * load.work_rate);
+  if (timestamp_overload_count_ >= kOverloadSampleCount)
+    limit.timestamps = load.compute_planned_timestamp_rate();
+  while (!table_.get_reservation().fits_into(limit)) preempt_lowest_grantee();
 }
 
 void AdmissionControl::cancel_grants() {
@@ -70,14 +66,14 @@ void AdmissionControl::cancel_grants() {
 
 bool AdmissionControl::admit_client(MonotonicTime now, Grantee& candidate) {
   if (table_.count_at_address(candidate.endpoint) >= config_.max_clients_per_address) return false;
-  const std::uint64_t free_rate = compute_free_work_rate(table_.get_work_rate());
-  candidate.limit_work_rate(now, free_rate);
-  const std::uint64_t deficit = subtract_saturating(candidate.compute_work_rate(now), free_rate);
-  const AdmissionRank rank = candidate.compute_rank(now);
+  const AdmissionRank rank = candidate.rank = candidate.compute_rank(now);
+  const ResourceRates addition = candidate.compute_demand(now).compute_reservation(0);
+  const ResourceRates limit = compute_reservation_limit();
   const bool is_active_radio = rank == AdmissionRank::kActiveRadio;
-  const bool needs_preemption = !has_free_slot() || deficit > table_.get_surplus_work_rate();
+  const bool needs_preemption =
+      !has_free_slot() || !(table_.get_reservation() + addition).fits_into(limit);
   if (needs_preemption && is_active_radio && !record_excess_request(now, candidate)) return false;
-  if (preempt_work(rank, reclaim_surplus(now, deficit)) && reserve_slot(rank)) {
+  if (preempt_resources(rank, addition, limit) && reserve_slot(rank)) {
     excess_requests_.erase({candidate.endpoint.address, candidate.identity.clock_identity});
     return true;
   }
@@ -86,17 +82,13 @@ bool AdmissionControl::admit_client(MonotonicTime now, Grantee& candidate) {
 }
 
 bool AdmissionControl::admit_change(MonotonicTime now, Grantee& grantee) {
-  // A dip of the estimate below the granted total preempts no more than the increase requires.
-  const std::uint64_t available_rate =
-      grantee.work_rate + compute_free_work_rate(table_.get_work_rate());
-  grantee.limit_work_rate(now, available_rate);
+  const ResourceRates limit = compute_reservation_limit();
   // With its new rank in the table, the grantee cannot preempt itself.
   const AdmissionRank previous_rank = grantee.rank;
   table_.reindex_grantee(grantee, now);
   if (!grantee.in_table) return true;
   if (grantee.rank > previous_rank) suspend_preemption(now);
-  const std::uint64_t deficit = subtract_saturating(grantee.work_rate, available_rate);
-  return preempt_work(grantee.rank, reclaim_surplus(now, deficit));
+  return preempt_resources(grantee.rank, {}, limit);
 }
 
 bool AdmissionControl::is_allowed(const IpAddress& address) const {
@@ -113,8 +105,10 @@ bool AdmissionControl::has_free_slot() const {
   return table_.get_size() < std::min(config_.max_clients, SyncToken::kSlotMask);
 }
 
-std::uint64_t AdmissionControl::compute_free_work_rate(std::uint64_t granted_total) const {
-  return subtract_saturating(load_.max_work_rate, granted_total);
+ResourceRates AdmissionControl::compute_reservation_limit() const {
+  const ResourceRates reservation = table_.get_reservation();
+  return {std::max(reservation.work, get_max_work_rate()),
+          std::max(reservation.timestamps, load_.compute_planned_timestamp_rate())};
 }
 
 bool AdmissionControl::record_excess_request(MonotonicTime now, const Grantee& candidate) {
@@ -141,29 +135,10 @@ void AdmissionControl::suspend_preemption(MonotonicTime now) {
   }
 }
 
-std::uint64_t AdmissionControl::reclaim_surplus(MonotonicTime now, std::uint64_t deficit) {
-  while (deficit > 0 && table_.get_surplus_work_rate() > 0) {
-    Grantee& grantee = table_.select_surplus_grantee();
-    const std::uint64_t previous_total = table_.get_work_rate();
-    grantee.limit_work_rate(now, subtract_saturating(grantee.work_rate, deficit));
-    Message message = make_signaling(grantee, grantee.signaling_sequence_id);
-    for (const auto type : {MessageType::kSync, MessageType::kDelayResp}) {
-      const Grant& grant = *grantee.find_grant(type);
-      if (!grant.is_valid(now + 1s)) continue;
-      message.negotiations.push_back({NegotiationAction::kGrant, type, grant.log_interval,
-                                      static_cast<std::uint32_t>((grant.expiry - now) / 1s)});
-    }
-    if (!message.negotiations.empty()) port_.send_message(grantee.endpoint, message);
-    table_.reindex_grantee(grantee, now);
-    deficit = subtract_saturating(deficit, previous_total - table_.get_work_rate());
-  }
-  return deficit;
-}
-
-bool AdmissionControl::preempt_work(AdmissionRank rank, std::uint64_t deficit) {
-  if (deficit > table_.get_preemptible_work_rate(rank)) return false;
-  const std::uint64_t target_rate = table_.get_work_rate() - deficit;
-  while (table_.get_work_rate() > target_rate) preempt_lowest_grantee();
+bool AdmissionControl::preempt_resources(AdmissionRank rank, ResourceRates addition,
+                                         ResourceRates limit) {
+  if (!(table_.get_reservation(rank) + addition).fits_into(limit)) return false;
+  while (!(table_.get_reservation() + addition).fits_into(limit)) preempt_lowest_grantee();
   return true;
 }
 
@@ -180,7 +155,7 @@ void AdmissionControl::preempt_lowest_grantee() {
 }
 
 void AdmissionControl::cancel_grantee(Grantee& grantee) {
-  Message message = make_signaling(grantee, cancel_sequence_id_++);
+  Message message = grantee.make_signaling(cancel_sequence_id_++);
   message.add_cancellations();
   port_.send_message(grantee.endpoint, message);
   table_.remove_grantee(grantee);

@@ -19,15 +19,15 @@ class AdmissionControl {
 
   /// Cancels the grantees that `config` excludes or may move to another worker, and ranks the rest.
   void reconfigure(MonotonicTime now, const ServerConfig& config);
-  /// In overload, lowers surplus rates and then cancels the lowest grantees, until the thread can
-  /// serve the rest.
-  void set_load(MonotonicTime now, const ServerLoad& load);
+  /// In overload, cancels the lowest grantees until the rest can be served at their least rates.
+  void set_load(const ServerLoad& load);
   void cancel_grants();
 
-  /// Returns whether `candidate` may be added, after any preemption. May lower its rates.
+  /// Returns whether `candidate` may be added, after any preemption. It fits if all clients do at
+  /// their least rates.
   [[nodiscard]] bool admit_client(MonotonicTime now, Grantee& candidate);
-  /// Reindexes `grantee` after a change of its grants, and may lower its rates. Returns whether
-  /// the grants fit, after any preemption.
+  /// Reindexes `grantee` after a change of its grants. Returns whether they fit, after any
+  /// preemption.
   [[nodiscard]] bool admit_change(MonotonicTime now, Grantee& grantee);
 
   [[nodiscard]] bool is_allowed(const IpAddress& address) const;
@@ -36,21 +36,31 @@ class AdmissionControl {
   /// Those that move become standbys, which it can preempt. The others keep their service.
   [[nodiscard]] bool should_drain(MonotonicTime now, const Grantee& grantee) const;
   [[nodiscard]] const ServerLoad& get_load() const { return load_; }
+  /// Returns `ServerConfig::max_exchange_rate_hz` in work units per second.
+  [[nodiscard]] double get_configured_work_rate() const {
+    return config_.max_exchange_rate_hz * kShortExchangeWork;
+  }
+  /// Returns the lower of that and `ServerLoad::max_work_rate`.
+  [[nodiscard]] double get_max_work_rate() const {
+    return std::min(static_cast<double>(load_.max_work_rate), get_configured_work_rate());
+  }
   [[nodiscard]] const ServerConfig& get_config() const { return config_; }
   [[nodiscard]] std::uint64_t get_preemption_count() const { return preemption_count_; }
 
  private:
   [[nodiscard]] bool has_free_slot() const;
-  [[nodiscard]] std::uint64_t compute_free_work_rate(std::uint64_t granted_total) const;
+  /// Returns the limit on the reservations. A dip of the estimate below the present ones preempts
+  /// no more than an increase requires.
+  [[nodiscard]] ResourceRates compute_reservation_limit() const;
   /// Records a request that needs preemption. Returns whether its client has waited long enough.
   [[nodiscard]] bool record_excess_request(MonotonicTime now, const Grantee& candidate);
   /// Call on a promotion, which more may follow. Radios that were waiting before it have used their
   /// delay, so they wait once more.
   void suspend_preemption(MonotonicTime now);
-  /// Lowers rates towards their base until `deficit` is freed. Returns the remaining deficit.
-  std::uint64_t reclaim_surplus(MonotonicTime now, std::uint64_t deficit);
-  /// Frees `deficit` by cancelling grantees below `rank`. Returns false if they hold less.
-  [[nodiscard]] bool preempt_work(AdmissionRank rank, std::uint64_t deficit);
+  /// Cancels grantees below `rank` until the reservations and `addition` fit into `limit`. Returns
+  /// false, and cancels none, if that is impossible.
+  [[nodiscard]] bool preempt_resources(AdmissionRank rank, ResourceRates addition,
+                                       ResourceRates limit);
   /// Returns whether a slot is free for a client of `rank`, after any preemption.
   [[nodiscard]] bool reserve_slot(AdmissionRank rank);
   void preempt_lowest_grantee();
@@ -67,6 +77,7 @@ class AdmissionControl {
   MonotonicTime suspension_time_ = MonotonicTime::min();
   RequestStreak denied_requests_;  ///< Of active radios that do not fit with preemption either.
   std::uint64_t preemption_count_ = 0;
+  int timestamp_overload_count_ = 0;  ///< Consecutive load samples.
   std::uint16_t cancel_sequence_id_ = 0;
 };
 

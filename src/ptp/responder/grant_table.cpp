@@ -70,13 +70,6 @@ Grantee& GrantTable::get_lowest_grantee() {
   return std::ranges::find_if_not(by_rank_, &SlotList::empty)->back().grantee;
 }
 
-Grantee& GrantTable::select_surplus_grantee() {
-  while (true) {
-    Grantee& grantee = slots_[++surplus_search_index_ % slots_.size()].grantee;
-    if (grantee.in_table && grantee.surplus_work_rate > 0) return grantee;
-  }
-}
-
 Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   Slot& slot = allocate_slot();
   const std::uint32_t slot_index = slot.grantee.slot_index;
@@ -84,7 +77,8 @@ Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   slot.grantee.slot_index = slot_index;
   slot.grantee.in_table = true;
   slot.grantee.rank = grantee.compute_rank(now);
-  add_work(slot.grantee, now);
+  slot.grantee.demand = slot.grantee.compute_demand(now);
+  add_demand(slot.grantee, 1);
   slot.deadline = grantee.compute_deadline(now);
   by_endpoint_.insert(slot);
   by_deadline_.insert(slot);
@@ -99,13 +93,17 @@ void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
     return;
   }
   Slot& slot = slots_[grantee.slot_index];
-  subtract_work(grantee);
-  if (const AdmissionRank rank = grantee.compute_rank(now); rank != slot.grantee.rank) {
-    get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
-    slot.grantee.rank = rank;
-    get_rank_list(rank).push_back(slot);
+  const AdmissionRank rank = grantee.compute_rank(now);
+  if (rank != grantee.rank || grantee.compute_demand(now) != grantee.demand) {
+    add_demand(grantee, -1);
+    if (rank != grantee.rank) {
+      get_rank_list(grantee.rank).erase(SlotList::s_iterator_to(slot));
+      grantee.rank = rank;
+      get_rank_list(rank).push_back(slot);
+    }
+    grantee.demand = grantee.compute_demand(now);
+    add_demand(grantee, 1);
   }
-  add_work(grantee, now);
   by_deadline_.erase(by_deadline_.iterator_to(slot));
   slot.deadline = grantee.compute_deadline(now);
   by_deadline_.insert(by_deadline_.end(), slot);
@@ -117,7 +115,7 @@ void GrantTable::remove_grantee(Grantee& grantee) {
   by_endpoint_.erase(by_endpoint_.iterator_to(slot));
   by_deadline_.erase(by_deadline_.iterator_to(slot));
   get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
-  subtract_work(grantee);
+  add_demand(grantee, -1);
   slot.grantee.in_table = false;
   free_slots_.push_back(slot);
   cache_next_deadline();
@@ -127,13 +125,9 @@ std::size_t GrantTable::get_count(AdmissionRank rank) const {
   return by_rank_.at(static_cast<std::size_t>(rank)).size();
 }
 
-std::uint64_t GrantTable::get_work_rate() const {
-  return std::reduce(work_rate_by_rank_.begin(), work_rate_by_rank_.end());
-}
-
-std::uint64_t GrantTable::get_preemptible_work_rate(AdmissionRank rank) const {
-  return std::reduce(work_rate_by_rank_.begin(),
-                     work_rate_by_rank_.begin() + static_cast<int>(rank));
+ResourceRates GrantTable::get_reservation(AdmissionRank min_rank) const {
+  return std::reduce(reservation_by_rank_.begin() + static_cast<int>(min_rank),
+                     reservation_by_rank_.end());
 }
 
 GrantTable::Slot& GrantTable::allocate_slot() {
@@ -156,20 +150,12 @@ GrantTable::SlotList& GrantTable::get_rank_list(AdmissionRank rank) {
   return by_rank_.at(static_cast<std::size_t>(rank));
 }
 
-std::uint64_t& GrantTable::get_rank_work_rate(AdmissionRank rank) {
-  return work_rate_by_rank_.at(static_cast<std::size_t>(rank));
-}
-
-void GrantTable::add_work(Grantee& grantee, MonotonicTime now) {
-  grantee.work_rate = grantee.compute_work_rate(now);
-  grantee.surplus_work_rate = grantee.compute_surplus_work_rate(now);
-  get_rank_work_rate(grantee.rank) += grantee.work_rate;
-  surplus_work_rate_ += grantee.surplus_work_rate;
-}
-
-void GrantTable::subtract_work(const Grantee& grantee) {
-  get_rank_work_rate(grantee.rank) -= grantee.work_rate;
-  surplus_work_rate_ -= grantee.surplus_work_rate;
+void GrantTable::add_demand(const Grantee& grantee, int sign) {
+  demand_.add_demand(grantee.demand, sign);
+  const ResourceRates reservation = grantee.demand.compute_reservation(0);
+  reservation_by_rank_.at(static_cast<std::size_t>(grantee.rank)) +=
+      {sign * reservation.work, sign * reservation.timestamps};
+  base_work_rate_ += sign * grantee.demand.compute_reservation(kBaseLevel).work;
 }
 
 void GrantTable::cache_next_deadline() {

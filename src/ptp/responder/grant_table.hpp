@@ -35,12 +35,10 @@ class GrantTable {
   [[nodiscard]] Grantee* find_due_grantee(MonotonicTime now);
   /// Returns the newest grantee of the lowest rank. The table must not be empty.
   [[nodiscard]] Grantee& get_lowest_grantee();
-  /// Returns a grantee with a surplus work rate, in round-robin order. There must be one.
-  [[nodiscard]] Grantee& select_surplus_grantee();
 
   /// Copies `grantee` into a slot. It must not be in the table.
   Grantee& add_grantee(const Grantee& grantee, MonotonicTime now);
-  /// Recomputes the rank, work rate and deadline of `grantee`, or removes it if that is due.
+  /// Recomputes the rank, demand and deadline of `grantee`, or removes it if that is due.
   void reindex_grantee(Grantee& grantee, MonotonicTime now);
   void remove_grantee(Grantee& grantee);
 
@@ -56,11 +54,16 @@ class GrantTable {
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
   [[nodiscard]] std::size_t get_size() const { return by_endpoint_.size(); }
   [[nodiscard]] std::size_t get_count(AdmissionRank rank) const;
-  /// Returns the sum of `Grantee::work_rate`.
-  [[nodiscard]] std::uint64_t get_work_rate() const;
-  /// Returns the part of that sum that a client of `rank` may preempt.
-  [[nodiscard]] std::uint64_t get_preemptible_work_rate(AdmissionRank rank) const;
-  [[nodiscard]] std::uint64_t get_surplus_work_rate() const { return surplus_work_rate_; }
+  /// Used slots have an index below this.
+  [[nodiscard]] std::uint32_t get_slot_count() const {
+    return static_cast<std::uint32_t>(slots_.size());
+  }
+  [[nodiscard]] const DemandTotals& get_demand() const { return demand_; }
+  /// Returns what the grantees of `min_rank` and above need at their least rates.
+  [[nodiscard]] ResourceRates get_reservation(AdmissionRank min_rank = {}) const;
+  /// Returns the work units per second of all grantees if they were active at up to their base
+  /// rates.
+  [[nodiscard]] double get_base_work_rate() const { return base_work_rate_; }
 
  private:
   // The indexes never outlive the slots, so the hooks need not check for that.
@@ -116,9 +119,8 @@ class GrantTable {
 
   Slot& allocate_slot();
   SlotList& get_rank_list(AdmissionRank rank);
-  std::uint64_t& get_rank_work_rate(AdmissionRank rank);
-  void add_work(Grantee& grantee, MonotonicTime now);
-  void subtract_work(const Grantee& grantee);
+  /// `sign` is 1 to add `Grantee::demand` to the totals, and -1 to remove it.
+  void add_demand(const Grantee& grantee, int sign);
   void cache_next_deadline();
 
   boost::container::deque<Slot, std::allocator<Slot>, BlockOptions> slots_;
@@ -128,9 +130,9 @@ class GrantTable {
   /// Read after every packet, so it is kept here instead of in a distant slot.
   MonotonicTime next_deadline_ = MonotonicTime::max();
   std::array<SlotList, kAdmissionRankCount> by_rank_;
-  std::array<std::uint64_t, kAdmissionRankCount> work_rate_by_rank_{};
-  std::uint64_t surplus_work_rate_ = 0;
-  std::size_t surplus_search_index_ = 0;
+  std::array<ResourceRates, kAdmissionRankCount> reservation_by_rank_{};
+  double base_work_rate_ = 0;
+  DemandTotals demand_;
   SlotList free_slots_;
 };
 

@@ -1,10 +1,8 @@
 #include "ptp/responder/grantee.hpp"
 
 #include <algorithm>
-#include <cmath>
+#include <tuple>
 #include <utility>
-
-#include "ptp/responder/server_load.hpp"
 
 namespace synctree {
 namespace {
@@ -12,7 +10,7 @@ namespace {
 // A synctree client sends Delay_Req to every parent, so silence means that it is gone or that its
 // address was forged. If it was only partitioned, it requests a new grant by itself.
 constexpr int kIdlePeriodCount = 4;
-constexpr Duration kMinIdleTimeout = 10s;
+constexpr Duration kMinIdleTimeout = 2 * Grantee::kMinSilenceDuration;
 constexpr Duration kMaxIdleTimeout = 64s;
 constexpr Duration kMinCancelDelay = 2s;
 constexpr Duration kIdleSyncPeriod = 1s;
@@ -41,6 +39,8 @@ void Grantee::restore_grants(const Grantee& previous) {
   announce = previous.announce;
   sync = previous.sync;
   delay_resp = previous.delay_resp;
+  requested_sync_log_interval = previous.requested_sync_log_interval;
+  requested_delay_log_interval = previous.requested_delay_log_interval;
   next_announce_time = previous.next_announce_time;
   next_sync_time = previous.next_sync_time;
   request_limiter = previous.request_limiter;
@@ -59,22 +59,16 @@ Duration Grantee::compute_idle_timeout() const {
                     is_confirmed ? kMaxIdleTimeout : kMinIdleTimeout);
 }
 
+MonotonicTime Grantee::compute_silence_time() const {
+  return uses_short_exchange() ? receive_time + compute_idle_timeout() / 2 : MonotonicTime::max();
+}
+
 bool Grantee::is_idle(MonotonicTime now) const {
   return !session && delay_resp.is_valid(now) && now >= request_time + compute_idle_timeout();
 }
 
 Duration Grantee::compute_sync_period(MonotonicTime now) const {
   return is_idle(now) ? std::max(sync.get_period(), kIdleSyncPeriod) : sync.get_period();
-}
-
-bool Grantee::try_acquire_reply(MonotonicTime now) {
-  // ptp4l draws each Delay_Req interval at random, and queues compress the intervals further.
-  constexpr int kRateTolerance = 2;
-  constexpr int kBurstCount = 64;
-  // A synctree client raises its rate before the grant for it arrives.
-  const Duration period = to_period(session ? kMinTimingLogInterval : delay_resp.log_interval);
-  return delay_resp.is_valid(now) &&
-         request_limiter.try_acquire(now, period / kRateTolerance, kBurstCount);
 }
 
 bool Grantee::align_sync(MonotonicTime now) {
@@ -124,34 +118,34 @@ AdmissionRank Grantee::compute_rank(MonotonicTime now) const {
   return is_standby(now) ? AdmissionRank::kStandbyRadio : AdmissionRank::kActiveRadio;
 }
 
-std::uint32_t Grantee::compute_work_rate(MonotonicTime now) const {
-  const double min_rate_hz = is_standby(now) ? get_base_rate_hz(session.value_or(SessionTlv{})) : 0;
-  const double request_rate_hz = std::max(delay_resp.get_rate_hz(now), min_rate_hz);
-  const double sync_rate_hz = std::max(sync.get_rate_hz(now), min_rate_hz);
-  double rate = request_rate_hz * (kReceiveWork + kSendWork);
-  rate += uses_short_exchange() ? request_rate_hz * kTimestampWork
-                                : sync_rate_hz * (2 * kSendWork + kTimestampWork);
-  if (receives_announce(now)) rate += announce.get_rate_hz(now) * kSendWork;
-  return static_cast<std::uint32_t>(std::ceil(rate));
-}
-
-std::uint32_t Grantee::compute_surplus_work_rate(MonotonicTime now) const {
-  if (!session) return 0;
-  Grantee reduced = *this;
-  reduced.limit_work_rate(now, 0);
-  return compute_work_rate(now) - reduced.compute_work_rate(now);
-}
-
-void Grantee::limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate) {
-  if (!session) return;
-  for (bool is_reduced = true; is_reduced && compute_work_rate(now) > max_work_rate;) {
-    is_reduced = false;
-    for (Grant* grant : {&sync, &delay_resp}) {
-      if (grant->get_rate_hz(now) <= get_base_rate_hz(*session)) continue;
-      ++grant->log_interval;
-      is_reduced = true;
-    }
+RateDemand Grantee::compute_demand(MonotonicTime now) const {
+  RateDemand result{get_policy(), is_standby(now), now >= compute_silence_time(),
+                    uses_short_exchange(), session && session->accepts_sparse_timestamps};
+  // An idle client gets one Sync a second, and sends nothing.
+  if (!is_idle(now)) {
+    if (delay_resp.is_valid(now)) result.request_log_interval = requested_delay_log_interval;
+    if (sync.is_valid(now)) result.sync_log_interval = requested_sync_log_interval;
+  } else if (sync.is_valid(now)) {
+    result.sync_log_interval = std::max<std::int8_t>(requested_sync_log_interval, 0);
   }
+  if (receives_announce(now)) result.announce_log_interval = announce.log_interval;
+  return result;
+}
+
+bool Grantee::set_min_log_interval(std::int8_t log_interval) {
+  const std::pair intervals{std::max(requested_sync_log_interval, log_interval),
+                            std::max(requested_delay_log_interval, log_interval)};
+  if (intervals == std::pair{sync.log_interval, delay_resp.log_interval}) return false;
+  std::tie(sync.log_interval, delay_resp.log_interval) = intervals;
+  request_limiter = {};
+  return true;
+}
+
+Message Grantee::make_signaling(std::uint16_t sequence_id) const {
+  return {.type = MessageType::kSignaling,
+          .sequence_id = sequence_id,
+          .target_port = identity,
+          .session = session};
 }
 
 MonotonicTime Grantee::compute_cancel_time() const {
@@ -168,6 +162,8 @@ MonotonicTime Grantee::compute_removal_time() const {
 
 MonotonicTime Grantee::compute_deadline(MonotonicTime now) const {
   MonotonicTime deadline = std::min(compute_removal_time(), compute_cancel_time());
+  if (const MonotonicTime time = compute_silence_time(); time > now)
+    deadline = std::min(deadline, time);
   if (receives_announce(now)) deadline = std::min(deadline, next_announce_time);
   if (receives_sync(now))
     deadline = std::min({deadline, next_sync_time + abs(sync_dither), sync.expiry});

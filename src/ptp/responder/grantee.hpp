@@ -6,6 +6,7 @@
 
 #include "core/packet.hpp"
 #include "core/rate_limiter.hpp"
+#include "ptp/responder/rate_demand.hpp"
 #include "ptp/responder/request_rate_meter.hpp"
 #include "ptp/responder/request_window.hpp"
 #include "ptp/wire/message.hpp"
@@ -41,6 +42,7 @@ struct Grant {
 /// `no_unique_address` lets the members that follow use a member's tail padding.
 struct Grantee {
   static constexpr RemoteTime kNoTransmitTime = RemoteTime::min();
+  static constexpr Duration kMinSilenceDuration = 5s;
 
   Endpoint endpoint;
   std::uint16_t event_port = 0;       ///< Of the newest Delay_Req if a NAT may set it, or zero.
@@ -77,8 +79,10 @@ struct Grantee {
   std::int8_t sync_shift_count = 0;  ///< Net steps by which `align_sync` has moved the schedule.
   bool is_in_relay_network = false;
   std::chrono::duration<std::int32_t, std::nano> sync_dither{};  ///< Its magnitude delays Sync.
-  std::uint32_t work_rate = 0;                                   ///< Maintained by `GrantTable`.
-  std::uint32_t surplus_work_rate = 0;                           ///< Maintained by `GrantTable`.
+  // The granted intervals are longer while `RateAllocator` lowers them.
+  std::int8_t requested_sync_log_interval = 0;
+  std::int8_t requested_delay_log_interval = 0;
+  RateDemand demand;  ///< Maintained by `GrantTable`.
   MonotonicTime next_announce_time;
   MonotonicTime next_sync_time;
   MonotonicTime admission_time;
@@ -94,6 +98,16 @@ struct Grantee {
       deferred_cancel_mask = 0;
   }
   [[nodiscard]] bool uses_short_exchange() const { return session && session->short_exchange; }
+  [[nodiscard]] bool reads_reply_limits() const {
+    return uses_short_exchange() && session->rate_need != RateNeed::kUnstated;
+  }
+  /// Requires a current `rank`.
+  [[nodiscard]] RatePolicy get_policy() const {
+    if (!session) return {};
+    if (!session->is_relay) return {ClientKind::kRadio, session->rate_need};
+    return {rank >= AdmissionRank::kStandbyRelay ? ClientKind::kRankedRelay : ClientKind::kRelay,
+            session->rate_need};
+  }
   [[nodiscard]] bool receives_sync(MonotonicTime now) const {
     return sync.is_valid(now) && !uses_short_exchange();
   }
@@ -112,13 +126,13 @@ struct Grantee {
   void pause_announce(MonotonicTime now);
   /// Returns for how long this client may be silent.
   [[nodiscard]] Duration compute_idle_timeout() const;
+  /// Returns when other clients get the capacity of this one, unless it sends another message.
+  [[nodiscard]] MonotonicTime compute_silence_time() const;
   /// Returns whether a standard client has stopped using its Delay_Resp grant. Its request was
   /// forged, it has failed, or it has changed its parent without CANCEL, as ptp4l 3.1 does.
   [[nodiscard]] bool is_idle(MonotonicTime now) const;
   /// An idle client keeps one Sync a second, because ptpd sends Delay_Req only after a Sync.
   [[nodiscard]] Duration compute_sync_period(MonotonicTime now) const;
-  /// Returns whether the Delay_Resp grant and its rate limit allow another reply.
-  [[nodiscard]] bool try_acquire_reply(MonotonicTime now);
   /// Call on a Delay_Req. Moves the Sync schedule one step towards the phase of the requests.
   /// Returns true, and advances the schedule, if the next Sync is to be sent now.
   [[nodiscard]] bool align_sync(MonotonicTime now);
@@ -126,13 +140,12 @@ struct Grantee {
   [[nodiscard]] Grant* find_grant(MessageType type);
   [[nodiscard]] bool is_standby(MonotonicTime now) const;
   [[nodiscard]] AdmissionRank compute_rank(MonotonicTime now) const;
-  /// Returns the work units per second to reserve. A standby is counted as if it were promoted.
-  [[nodiscard]] std::uint32_t compute_work_rate(MonotonicTime now) const;
-  /// Returns the part of that rate that `limit_work_rate` can remove.
-  [[nodiscard]] std::uint32_t compute_surplus_work_rate(MonotonicTime now) const;
-  /// Halves the granted rates until they fit `max_work_rate`, but not below `get_base_rate_hz`.
-  /// Standard clients keep their rates, because they do not follow such a grant.
-  void limit_work_rate(MonotonicTime now, std::uint64_t max_work_rate);
+  /// Requires a current `rank`.
+  [[nodiscard]] RateDemand compute_demand(MonotonicTime now) const;
+  /// Grants the requested intervals, but none below `log_interval`. Returns whether one changed.
+  bool set_min_log_interval(std::int8_t log_interval);
+  /// Returns an unsolicited Signaling message to this client, without negotiation TLVs.
+  [[nodiscard]] Message make_signaling(std::uint16_t sequence_id) const;
   /// Returns when the absence of a Delay_Req confirms the deferred CANCEL; never if there is none.
   [[nodiscard]] MonotonicTime compute_cancel_time() const;
   /// Returns when the server removes this grantee, unless it receives another message from it.

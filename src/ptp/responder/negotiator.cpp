@@ -124,19 +124,13 @@ void replace_denials_with_cancels(Message& response) {
   }
 }
 
-/// Admission may have lowered the rates that `response` grants.
-void update_granted_intervals(Grantee& grantee, Message& response) {
-  for (NegotiationTlv& answer : response.negotiations) {
-    if (answer.duration_s == 0) continue;
-    answer.log_interval = grantee.find_grant(answer.message_type)->log_interval;
-  }
-}
-
 }  // namespace
 
-Negotiator::Negotiator(AdmissionControl& admission, MessagePort& port, GrantTable& table,
-                       const ServiceSnapshot& snapshot, std::uint64_t random_seed)
+Negotiator::Negotiator(AdmissionControl& admission, RateAllocator& rates, MessagePort& port,
+                       GrantTable& table, const ServiceSnapshot& snapshot,
+                       std::uint64_t random_seed)
     : admission_(admission),
+      rates_(rates),
       port_(port),
       table_(table),
       snapshot_(snapshot),
@@ -272,11 +266,10 @@ void Negotiator::handle_new_client(MonotonicTime now, Grantee candidate, const M
                                    Message& response) {
   negotiate(now, message, candidate, response);
   if (candidate.compute_removal_time() > now && admission_.admit_client(now, candidate)) {
-    update_granted_intervals(candidate, response);
     candidate.generation = allocate_generation();
     // A Follow_Up must not match a Sync that was sent under an earlier grant.
     candidate.sync.next_sequence_id = static_cast<std::uint16_t>(random_());
-    table_.add_grantee(candidate, now);
+    apply_rate_limit(now, table_.add_grantee(candidate, now), response);
     return;
   }
   for (NegotiationTlv& answer : response.negotiations) answer.duration_s = 0;
@@ -287,7 +280,7 @@ void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grant
   const Grantee previous = grantee;
   negotiate(now, message, grantee, response);
   if (admission_.admit_change(now, grantee)) {
-    update_granted_intervals(grantee, response);
+    if (grantee.in_table) apply_rate_limit(now, grantee, response);
     return;
   }
   grantee.restore_grants(previous);
@@ -299,6 +292,19 @@ void Negotiator::handle_grantee(MonotonicTime now, const Message& message, Grant
   limit_one_way_sync(now, grantee, response);
   if (!grantee.session && grantee.is_standby(now)) grantee.pause_announce(now);
   table_.reindex_grantee(grantee, now);
+}
+
+void Negotiator::apply_rate_limit(MonotonicTime now, Grantee& grantee, Message& response) {
+  rates_.update_limits(now);
+  // `response` may answer only one of the two grants.
+  const bool has_new_intervals = rates_.limit_grants(now, grantee);
+  if (has_new_intervals && response.negotiations.size() == 1)
+    rates_.send_grant_update(now, grantee);
+  response.rate_limit = rates_.get_stated_limit(grantee);
+  for (NegotiationTlv& answer : response.negotiations) {
+    if (answer.duration_s == 0) continue;
+    answer.log_interval = grantee.find_grant(answer.message_type)->log_interval;
+  }
 }
 
 void Negotiator::negotiate(MonotonicTime now, const Message& message, Grantee& grantee,
@@ -355,7 +361,12 @@ std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const Negotia
     if (!grantee.session && grant != &grantee.announce) grantee.pause_announce(now);
     return 0s;
   }
-  if (!grant->is_valid(now) || grant->log_interval != request.log_interval) {
+  std::int8_t& requested_log_interval = grant == &grantee.sync ? grantee.requested_sync_log_interval
+                                        : grant == &grantee.delay_resp
+                                            ? grantee.requested_delay_log_interval
+                                            : grant->log_interval;
+  if (!grant->is_valid(now) || requested_log_interval != request.log_interval) {
+    requested_log_interval = grant->log_interval = request.log_interval;
     const MonotonicTime start_time = now + draw_phase(to_period(request.log_interval));
     if (grant == &grantee.announce) grantee.next_announce_time = start_time;
     if (grant == &grantee.sync) grantee.next_sync_time = start_time;
@@ -363,7 +374,6 @@ std::chrono::seconds Negotiator::handle_request(MonotonicTime now, const Negotia
   }
   if (grant == &grantee.delay_resp && !grantee.session) grantee.request_time = now;
   const std::chrono::seconds duration{request.duration_s};
-  grant->log_interval = request.log_interval;
   grant->expiry = now + duration;
   return duration;
 }

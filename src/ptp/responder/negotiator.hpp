@@ -6,6 +6,7 @@
 
 #include "ptp/responder/admission_control.hpp"
 #include "ptp/responder/grant_table.hpp"
+#include "ptp/responder/rate_allocator.hpp"
 #include "ptp/responder/service_snapshot.hpp"
 #include "ptp/wire/message_port.hpp"
 
@@ -17,8 +18,8 @@ inline constexpr std::chrono::seconds kMaxGrantedDuration = 1000s;
 class Negotiator {
  public:
   /// The referenced objects must outlive the negotiator.
-  Negotiator(AdmissionControl& admission, MessagePort& port, GrantTable& table,
-             const ServiceSnapshot& snapshot, std::uint64_t random_seed);
+  Negotiator(AdmissionControl& admission, RateAllocator& rates, MessagePort& port,
+             GrantTable& table, const ServiceSnapshot& snapshot, std::uint64_t random_seed);
 
   void handle_signaling(MonotonicTime now, const Endpoint& source, const Message& message);
   /// Call after each Announce. A standard client whose Delay_Req have no grant is treated as if it
@@ -45,6 +46,8 @@ class Negotiator {
                       Message& response);
   /// Applies the TLVs of `message` to `grantee`, and appends their answers to `response`.
   void negotiate(MonotonicTime now, const Message& message, Grantee& grantee, Message& response);
+  /// Lowers the rates of the admitted `grantee` to its limit, and states them in `response`.
+  void apply_rate_limit(MonotonicTime now, Grantee& grantee, Message& response);
   /// Returns the granted duration, or zero for a denial.
   std::chrono::seconds handle_request(MonotonicTime now, const NegotiationTlv& request,
                                       Grantee& grantee);
@@ -53,6 +56,7 @@ class Negotiator {
   Duration draw_phase(Duration period);
 
   AdmissionControl& admission_;
+  RateAllocator& rates_;
   MessagePort& port_;
   GrantTable& table_;
   const ServiceSnapshot& snapshot_;

@@ -14,7 +14,7 @@ namespace {
 constexpr int kMaxBatchSize = 128;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
-constexpr std::uint64_t kAlignmentLoadDivisor = 3;
+constexpr double kAlignmentLoadDivisor = 3;
 
 }  // namespace
 
@@ -24,10 +24,19 @@ Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t rand
       transmitter_(port, snapshot_),
       random_(~random_seed),
       admission_(config, port, table_),
-      negotiator_(admission_, port, table_, snapshot_, random_seed) {}
+      rates_(port, table_),
+      negotiator_(admission_, rates_, port, table_, snapshot_, random_seed) {
+  update_capacity();
+}
+
+void Server::update_capacity() {
+  rates_.set_capacity(last_event_time_, admission_.get_load(),
+                      admission_.get_configured_work_rate());
+}
 
 void Server::reconfigure(const ServerConfig& config) {
-  admission_.reconfigure(last_message_time_, config);
+  admission_.reconfigure(last_event_time_, config);
+  update_capacity();
 }
 
 void Server::set_snapshot(const ServiceSnapshot& snapshot) {
@@ -43,16 +52,17 @@ void Server::start_generation(Grantee& grantee) {
   grantee.generation = negotiator_.allocate_generation();
 }
 
-void Server::set_load(ServerLoad load) {
+void Server::set_load(const ServerLoad& load) {
   schedule_lag_ = {};
-  timestamp_budget_.limit_load(load);
-  admission_.set_load(last_message_time_, load);
+  timestamp_budget_.set_load(load);
+  admission_.set_load(load);
+  update_capacity();
 }
 
 void Server::cancel_grants() { admission_.cancel_grants(); }
 
 void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
-  last_message_time_ = now.monotonic;
+  last_event_time_ = now.monotonic;
   if (message.type == MessageType::kDelayReq) {
     send_due_replies(now);  // Otherwise they would wait behind all requests of this poll.
     handle_delay_req(now, packet, message);
@@ -61,6 +71,7 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
     Grantee* grantee = table_.find_grantee(packet.source, message.source_port.clock_identity);
     if (grantee != nullptr) grantee->key_id = message.key_id;
   }
+  rates_.update_limits(now.monotonic);
 }
 
 void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
@@ -70,7 +81,11 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   if (grantee == nullptr) return;
   // The client has missed the grant, or a standard client has replaced it and needs it to time out.
   if (is_undersized(select_event_format(grantee->session), packet.payload.size())) return;
-  grantee->receive_time = now;
+  if (now >= std::exchange(grantee->receive_time, now) + Grantee::kMinSilenceDuration &&
+      grantee->demand.is_silent) {
+    table_.reindex_grantee(*grantee, now);
+    if (!grantee->in_table) return;
+  }
   grantee->key_id = request.key_id;
   if (grantee->session || grantee->endpoint.event_port != admission_.get_config().event_port) {
     grantee->event_port = packet.source.event_port;
@@ -90,7 +105,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   }
   if (!packet.receive_time || !snapshot_.can_answer(grantee->session, *packet.receive_time)) return;
   const Duration request_age = instant.oscillator - *packet.receive_time;
-  if (request_age > kMaxRoundTrip || !grantee->try_acquire_reply(now)) return;
+  if (request_age > kMaxRoundTrip || !rates_.try_acquire_reply(now, *grantee)) return;
   const RequestOrder order =
       grantee->uses_short_exchange()
           ? grantee->request_window.add_request(now, request.sequence_id, grantee->request_time)
@@ -135,7 +150,7 @@ void Server::send_short_reply(Instant now, const PendingReply& reply) {
   const bool is_stamped =
       reply.may_be_stamped && timestamp_budget_.try_acquire(now.monotonic, *grantee);
   transmitter_.send_short_reply(*grantee, reply, admission_.should_drain(now.monotonic, *grantee),
-                                is_stamped);
+                                is_stamped, rates_.get_stated_limit(*grantee));
 }
 
 Duration Server::draw_dither(Duration max_dither) {
@@ -148,7 +163,7 @@ void Server::send_sync(Grantee& grantee) {
 }
 
 void Server::send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age) {
-  if (table_.get_work_rate() <= admission_.get_load().max_work_rate / kAlignmentLoadDivisor) return;
+  if (rates_.get_work_rate() <= admission_.get_max_work_rate() / kAlignmentLoadDivisor) return;
   schedule_lag_ = std::clamp(request_age, 0ns, kMaxBacklogAge);
   if (grantee.align_sync(now - schedule_lag_)) send_sync(grantee);
   table_.reindex_grantee(grantee, now);
@@ -181,14 +196,17 @@ void Server::send_due_replies(Instant now) {
 }
 
 void Server::handle_timeout(Instant now) {
+  last_event_time_ = now.monotonic;
   send_due_replies(now);
+  rates_.send_grant_updates(now.monotonic);
   now.monotonic -= schedule_lag_;
   for (int batch_size = 0; batch_size < kMaxBatchSize; ++batch_size) {
     Grantee* grantee = table_.find_due_grantee(now.monotonic);
-    if (grantee == nullptr) return;
+    if (grantee == nullptr) break;
     send_due_messages(now, *grantee);
     table_.reindex_grantee(*grantee, now.monotonic);
   }
+  rates_.update_limits(last_event_time_);
 }
 
 // The schedule also runs while the server is not serving, so no grant can outlive its timer.
@@ -219,7 +237,8 @@ void Server::send_due_messages(Instant now, Grantee& grantee) {
 
 MonotonicTime Server::get_next_schedule_time() const {
   const MonotonicTime deadline = table_.get_next_deadline();
-  return deadline == MonotonicTime::max() ? deadline : deadline + schedule_lag_;
+  return std::min(deadline == MonotonicTime::max() ? deadline : deadline + schedule_lag_,
+                  rates_.get_next_timeout());
 }
 
 MonotonicTime Server::get_next_timeout() const {
@@ -236,9 +255,12 @@ ServerCounters Server::get_counters() const {
           .denial_count = negotiator_.get_denial_count(),
           .preemption_count = admission_.get_preemption_count(),
           .reply_count = reply_count_,
-          .granted_capacity_ratio = static_cast<double>(table_.get_work_rate()) /
-                                    static_cast<double>(admission_.get_load().max_work_rate),
-          .radio_timestamp_ratio = timestamp_budget_.get_radio_share()};
+          .granted_capacity_ratio =
+              std::max(table_.get_base_work_rate() / admission_.get_max_work_rate(),
+                       table_.get_reservation().timestamps /
+                           admission_.get_load().compute_planned_timestamp_rate()),
+          .radio_timestamp_ratio = timestamp_budget_.get_radio_share(),
+          .radio_rate_limit_hz = rates_.get_radio_limit_hz()};
 }
 
 std::vector<ClientStatus> Server::list_clients(Instant now) const {
@@ -247,8 +269,10 @@ std::vector<ClientStatus> Server::list_clients(Instant now) const {
   table_.visit_grantees([&](const Grantee& grantee) {
     const Grant& grant =
         grantee.delay_resp.is_valid(now.monotonic) ? grantee.delay_resp : grantee.sync;
-    clients.push_back({grantee.endpoint, grantee.identity, grantee.session,
-                       grant.get_rate_hz(now.monotonic),
+    double rate_hz = grant.get_rate_hz(now.monotonic);
+    if (grantee.reads_reply_limits())
+      rate_hz = std::min(rate_hz, rates_.get_stated_limit(grantee).to_rate_hz());
+    clients.push_back({grantee.endpoint, grantee.identity, grantee.session, rate_hz,
                        std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic,
                        grantee.is_standby(now.monotonic), port_.has_keys() ? grantee.key_id : 0});
   });

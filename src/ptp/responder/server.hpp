@@ -9,6 +9,7 @@
 #include "ptp/responder/admission_control.hpp"
 #include "ptp/responder/grant_table.hpp"
 #include "ptp/responder/negotiator.hpp"
+#include "ptp/responder/rate_allocator.hpp"
 #include "ptp/responder/reply_queue.hpp"
 #include "ptp/responder/server_config.hpp"
 #include "ptp/responder/service_snapshot.hpp"
@@ -25,11 +26,14 @@ struct ServerCounters {
   std::uint64_t denial_count = 0;      ///< Signaling messages with a denied request.
   std::uint64_t preemption_count = 0;  ///< Clients cancelled for a higher rank or in overload.
   std::uint64_t reply_count = 0;
-  /// The granted share of `ServerLoad::max_work_rate`. A sum of counters keeps the maximum.
+  /// The share of the capacity that all clients would use if they were active at up to their base
+  /// rates. A sum of counters keeps the maximum.
   double granted_capacity_ratio = 0;
   /// The share of short-exchange replies to radios that get a transmit timestamp. A sum of counters
   /// keeps the minimum.
   double radio_timestamp_ratio = 1;
+  /// The rate limit of a radio with `RateNeed::kNormal`. A sum of counters keeps the minimum.
+  double radio_rate_limit_hz = 1 << -kMinTimingLogInterval;
 
   ServerCounters& operator+=(const ServerCounters& other) {
     active_client_count += other.active_client_count;
@@ -40,6 +44,7 @@ struct ServerCounters {
     reply_count += other.reply_count;
     granted_capacity_ratio = std::max(granted_capacity_ratio, other.granted_capacity_ratio);
     radio_timestamp_ratio = std::min(radio_timestamp_ratio, other.radio_timestamp_ratio);
+    radio_rate_limit_hz = std::min(radio_rate_limit_hz, other.radio_rate_limit_hz);
     return *this;
   }
 };
@@ -62,8 +67,9 @@ class Server {
 
   void reconfigure(const ServerConfig& config);
   void set_snapshot(const ServiceSnapshot& snapshot);
-  /// Limits admission by the thread's measured load. In overload, sends CANCEL to the excess.
-  void set_load(ServerLoad load);
+  /// Limits rates and admission by the thread's measured load. In an overload that the least rates
+  /// do not end, sends CANCEL to the excess.
+  void set_load(const ServerLoad& load);
   /// Sends CANCEL to every grantee and removes it, before an orderly exit.
   void cancel_grants();
 
@@ -83,6 +89,7 @@ class Server {
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
 
  private:
+  void update_capacity();
   void handle_delay_req(Instant instant, const IncomingPacket& packet, const Message& request);
   void send_due_replies(Instant now);
   void send_short_reply(Instant now, const PendingReply& reply);
@@ -100,12 +107,13 @@ class Server {
   TimestampBudget timestamp_budget_;
   ReplyQueue pending_replies_;
   std::minstd_rand random_;
-  MonotonicTime last_message_time_;
+  MonotonicTime last_event_time_;  ///< Of the last message or timeout.
   std::uint64_t reply_count_ = 0;
   /// The schedule runs behind by the time that the last request was queued. Otherwise a backlog
   /// would send each Sync before its request is read, and so raise the cost of an exchange.
   Duration schedule_lag_{};
   AdmissionControl admission_;
+  RateAllocator rates_;
   Negotiator negotiator_;
 };
 

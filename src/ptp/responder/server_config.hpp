@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <set>
 #include <vector>
 
@@ -15,7 +16,9 @@ inline constexpr Duration kDitherRange = 6ms;
 struct ServerConfig {
   /// False on a NIC that gives no transmit timestamp for a Sync whose twoStepFlag is clear.
   bool allows_short_exchange = true;
-  std::uint32_t max_clients = 4096;  ///< Active and standby together.
+  std::uint32_t max_clients = 65'536;  ///< Active and standby together.
+  /// The capacity in short exchanges per second, if that is less than the measured one.
+  double max_exchange_rate_hz = std::numeric_limits<double>::infinity();
   std::uint32_t max_clients_per_address = 256;
   std::vector<IpNetwork> allowed_networks;           ///< Empty serves nobody.
   std::vector<IpNetwork> relay_networks;             ///< A relay elsewhere has the rank of a radio.

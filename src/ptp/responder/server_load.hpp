@@ -13,6 +13,7 @@ namespace synctree {
 inline constexpr std::uint32_t kReceiveWork = 1;
 inline constexpr std::uint32_t kSendWork = 6;
 inline constexpr std::uint32_t kTimestampWork = 1;
+inline constexpr std::uint32_t kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
 
 /// A thread with a backlog drops older requests. This outlasts a scheduling delay, and the requests
 /// that a full core receives in this time fit its receive buffer.
@@ -24,8 +25,10 @@ inline constexpr double kKeptWorkShare = 0.9;
 
 /// With the default values, only `max_clients` limits admission.
 struct ServerLoad {
-  /// Work units per second that all grants together may require.
+  /// Work units per second that the least rates of all clients together may require.
   std::uint64_t max_work_rate = std::numeric_limits<std::uint64_t>::max();
+  /// Further capacity that may not last, so only rates that can be lowered again use it.
+  double elastic_work_rate = 0;
   double cpu_share = 0;  ///< The thread's recent share of one core.
   double work_rate = 0;  ///< The work units per second that the thread has recently completed.
   bool is_overloaded = false;  ///< The thread persistently fails to serve its grants.
@@ -34,6 +37,11 @@ struct ServerLoad {
   /// The positive number of transmit timestamps per second that the NIC can give the server. Empty
   /// while no shortage is known.
   std::optional<double> max_timestamp_rate;
+
+  [[nodiscard]] double compute_planned_timestamp_rate() const {
+    constexpr double kMaxUtilization = 0.9;  // The rest keeps the NIC's queue short.
+    return kMaxUtilization * max_timestamp_rate.value_or(std::numeric_limits<double>::infinity());
+  }
 };
 
 }  // namespace synctree

@@ -13,9 +13,6 @@ constexpr std::uint32_t kCreditPhaseStep = 40'503;
 constexpr double kMaxBurstDurationS = 0.03;
 /// Of the timestamps above the minimum shares. Radios that never lock cannot take the rest.
 constexpr double kAcquisitionSpareRatio = 0.5;
-// A stall of any length affects two samples at most.
-constexpr int kOverloadSampleCount = 3;
-constexpr double kShortExchangeWork = kReceiveWork + kSendWork + kTimestampWork;
 
 }  // namespace
 
@@ -40,7 +37,7 @@ bool TimestampBudget::try_acquire(MonotonicTime now, Grantee& grantee) {
          radio_limiter_.try_acquire(now, min_radio_interval_, max_radio_burst_count_);
 }
 
-void TimestampBudget::limit_load(ServerLoad& load) {
+void TimestampBudget::set_load(const ServerLoad& load) {
   apply_nic_limit(load);
   // Timestamps take an eighth of the CPU time, which may clear the backlog without a cancellation.
   if (load.is_congested) radio_share_ = std::min(radio_share_, kMinRadioShare);
@@ -58,7 +55,7 @@ double TimestampBudget::Demand::compute_share(double timestamp_count) const {
   return std::max((available_count - kMinRadioShare * dense_count) / sparse_count, kMinSparseShare);
 }
 
-void TimestampBudget::apply_nic_limit(ServerLoad& load) {
+void TimestampBudget::apply_nic_limit(const ServerLoad& load) {
   const Demand demand = std::exchange(demand_, {});
   if (!load.max_timestamp_rate || load.interval == Duration{}) {
     *this = {};
@@ -66,7 +63,7 @@ void TimestampBudget::apply_nic_limit(ServerLoad& load) {
   }
   const double interval_s = to_seconds(load.interval);
   const double max_rate = *load.max_timestamp_rate;
-  const double planned_rate = kMaxUtilization * max_rate;
+  const double planned_rate = load.compute_planned_timestamp_rate();
   const double planned_count = planned_rate * interval_s;
   const double spare_count = std::max(planned_count - demand.compute_min_count(), 0.0);
   acquisition_share_ =
@@ -76,18 +73,6 @@ void TimestampBudget::apply_nic_limit(ServerLoad& load) {
   max_radio_burst_count_ = 1 + static_cast<int>(kMaxBurstDurationS * max_rate);
   min_radio_interval_ =
       from_seconds(1 / (max_rate - std::min(demand.required_count / interval_s, planned_rate)));
-
-  const double min_share = demand.sparse_count > 0 ? kMinSparseShare : kMinRadioShare;
-  const double min_demand_rate = std::max(demand.compute_min_count() / interval_s, min_share);
-  const double max_work_rate =
-      planned_rate * std::clamp(load.work_rate / min_demand_rate, kShortExchangeWork,
-                                kShortExchangeWork / min_share);
-  load.max_work_rate = std::min(load.max_work_rate, static_cast<std::uint64_t>(max_work_rate));
-  overload_sample_count_ = min_demand_rate > max_rate ? overload_sample_count_ + 1 : 0;
-  if (overload_sample_count_ >= kOverloadSampleCount) {
-    load.is_overloaded = true;
-    load.work_rate = std::min(load.work_rate, max_work_rate);
-  }
 }
 
 }  // namespace synctree

@@ -83,13 +83,13 @@ void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
 }
 
 void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
-                                   bool is_stamped) {
+                                   bool is_stamped, RateLimit rate_limit) {
   port_.send_reply(
       grantee.endpoint,
       select_template(grantee.session.value(), update_drain(snapshot_, grantee, should_drain)),
       reply.token.sequence_id,
       {to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
-       grantee.reply_sequence_id, abs(reply.correction), grantee.generation},
+       grantee.reply_sequence_id, abs(reply.correction), grantee.generation, rate_limit},
       is_stamped ? reply.token.pack() : 0, grantee.event_port);
 }
 

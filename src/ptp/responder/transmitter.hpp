@@ -30,7 +30,7 @@ class Transmitter {
                        bool should_drain);
   /// Requests a transmit timestamp if `is_stamped`.
   void send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
-                        bool is_stamped);
+                        bool is_stamped, RateLimit rate_limit);
 
  private:
   /// For each wire version, with and without the draining flag. They are link-only while the
