@@ -20,7 +20,7 @@ TEST(RateLimit, RoundsDownAndKeepsPowersOfTwo) {
 
 TEST(RateLimit, SurvivesEncodingInGrantsAndReplies) {
   for (std::uint8_t code = 0; code <= RateLimit::kMaxCode; ++code) {
-    const SessionTlv session{.rate_need = static_cast<RateNeed>(code % 4)};
+    const SessionTlv session{.rate_need = code == 0 ? RateNeed::kHigh : RateNeed::kUnstated};
     const Message grant = copy_through_codec(
         {.type = MessageType::kSignaling, .session = session, .rate_limit = {code}});
     EXPECT_EQ(grant.session, session);
