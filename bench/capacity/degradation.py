@@ -1,4 +1,4 @@
-"""Offers a default relay more radios than it can serve at their rate, with real daemons among them."""
+"""Offers a default relay more radios than fit at their rate, with real daemons among them."""
 
 import ctypes
 import json
@@ -93,7 +93,7 @@ def measure_degradation(testbed: Testbed, client_count: int) -> Result:
             time.sleep(SAMPLE_INTERVAL_S)
         result["restore_s"] = measure_restore_time_s(configs)
         load = json.loads(generator.communicate()[0])
-        return {
+        result = {
             **load,
             "min_client_rate_hz": CLIENT_RATE_HZ * load["min_client_ratio"],
             "mean_client_rate_hz": CLIENT_RATE_HZ * load["exchange_ratio"],
@@ -104,3 +104,4 @@ def measure_degradation(testbed: Testbed, client_count: int) -> Result:
             "radio_lost_lock": any(testbed.has_lost_lock(config.stem) for config in configs),
             "lost_lock": testbed.has_lost_lock("relay"),
         }
+    return result

@@ -27,7 +27,9 @@ def sample_service(testbed: Testbed, duration_s: int) -> Result:
         previous_count, start_s = status["counters"]["reply_count"], time.monotonic()
         time.sleep(SAMPLE_INTERVAL_S)
         status = testbed.read_relay_status()
-        reply_rate_hz = (status["counters"]["reply_count"] - previous_count) / (time.monotonic() - start_s)
+        reply_rate_hz = (status["counters"]["reply_count"] - previous_count) / (
+            time.monotonic() - start_s
+        )
         client_counts.append(status["active_client_count"])
         rates_hz.append(round(reply_rate_hz / max(1, client_counts[-1]), 1))
     return {

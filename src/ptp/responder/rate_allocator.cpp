@@ -1,9 +1,9 @@
 #include "ptp/responder/rate_allocator.hpp"
 
 #include <algorithm>
+#include <boost/iterator/counting_iterator.hpp>
 #include <cmath>
 #include <limits>
-#include <ranges>
 
 namespace synctree {
 namespace {
@@ -25,8 +25,8 @@ constexpr int kLoweredToleranceDivisor = 8;
 /// Returns the highest level for which `fits` holds, or 0.
 ServiceLevel find_highest_level(const auto& fits) {
   if (fits(kMaxLevel)) return kMaxLevel;
-  const auto levels = std::views::iota(1, kMaxLevel);
-  return static_cast<ServiceLevel>(std::ranges::partition_point(levels, fits) - levels.begin());
+  using LevelIterator = boost::counting_iterator<ServiceLevel>;
+  return *std::partition_point(LevelIterator(1), LevelIterator(kMaxLevel), fits) - 1;
 }
 
 }  // namespace
