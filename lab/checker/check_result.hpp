@@ -85,6 +85,7 @@ inline void update_minimum(std::optional<Extremum>& minimum,
 struct TimeBucket {
   std::uint64_t sample_count = 0;
   std::uint64_t locked_count = 0;
+  std::uint64_t transmit_count = 0;
   std::uint64_t bounded_count = 0;  ///< Locked or in holdover; the other members cover these.
   std::uint64_t abs_error_sum_ns = 0;
   std::uint64_t bound_sum_ns = 0;

@@ -6,6 +6,8 @@
 
 #include "lab/checker/clock_monitor.hpp"
 
+#include "lab/checker/error_monitor.hpp"
+
 namespace synctree::lab {
 namespace {
 
@@ -50,6 +52,7 @@ void SampleStatistics::observe_sample(const ClockObservation& sample) {
   const std::uint64_t error_ns = round_up(std::abs(compute_error_ns(*sample.reading, sample.time)));
   const std::uint64_t bound_ns = round_up(sample.reading->bound_ns);
   if (sample.reading->state == ClockState::kLocked) ++bucket.locked_count;
+  if (can_transmit(*sample.reading, sample.time)) ++bucket.transmit_count;
   ++bucket.bounded_count;
   bucket.abs_error_sum_ns += error_ns;
   bucket.bound_sum_ns += bound_ns;
@@ -64,6 +67,7 @@ void SampleStatistics::merge(const SampleStatistics& other) {
     const TimeBucket& addend = other.buckets_[index];
     bucket.sample_count += addend.sample_count;
     bucket.locked_count += addend.locked_count;
+    bucket.transmit_count += addend.transmit_count;
     bucket.bounded_count += addend.bounded_count;
     bucket.abs_error_sum_ns += addend.abs_error_sum_ns;
     bucket.bound_sum_ns += addend.bound_sum_ns;

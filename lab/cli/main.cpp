@@ -113,6 +113,10 @@ void add_sweep_options(CLI::App& command, SweepOptions& options) {
       ->type_name("EDITS")
       ->check(CLI::IsMember(lifecycles))
       ->excludes(links, "--broken-limits", "--basic-keys", "--no-operations");
+  command
+      .add_flag("--disasters", options.generator.has_disasters,
+                "Draw power cuts, lost disks, queues and jamming on rings and microwave chains")
+      ->excludes("--lifecycle", "--broken-limits", "--basic-keys", "--no-operations");
   command.add_flag("--save-all", options.save_all, "Also save the scenarios that pass");
   command
       .add_option("--output", options.output_directory,

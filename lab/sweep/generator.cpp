@@ -9,6 +9,7 @@
 #include "lab/sweep/lifecycle_generator.hpp"
 #include "lab/sweep/random_assistance.hpp"
 #include "lab/sweep/random_classes.hpp"
+#include "lab/sweep/random_disasters.hpp"
 #include "lab/sweep/random_events.hpp"
 #include "lab/sweep/random_faults.hpp"
 #include "lab/sweep/random_operations.hpp"
@@ -145,6 +146,15 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
       !options.uses_basic_keys &&
       (options.links == LinkSelection::kAlternating ? index % 2 == 1
                                                     : options.links == LinkSelection::kSurveyed);
+  if (options.has_disasters) {
+    Schedule schedule;
+    redraw_until(true, schedule, [&](Schedule& candidate) {
+      candidate = draw_regional_network(random, result.is_surveyed);
+      add_disasters(random, candidate);
+    });
+    result.text = format_schedule(schedule);
+    return result;
+  }
   Schedule schedule{.profile = draw_profile(random, options, result.is_surveyed)};
   RandomChoices cap_random(derive_seed(derive_seed(seed, index), 38));
   if (result.is_surveyed && cap_random.draw_bernoulli(0.25))

@@ -17,6 +17,7 @@ struct GeneratorOptions {
   LinkSelection links = LinkSelection::kAlternating;
   bool uses_basic_keys = false;   ///< Only the keys of release 0.4.0, and thus proven links.
   bool omits_operations = false;  ///< The schedules of release 0.6.0. `uses_basic_keys` implies it.
+  bool has_disasters = false;  ///< Selects regional networks, whose only other option is `links`.
   std::optional<LifecycleEdits>
       lifecycle;  ///< Selects `generate_lifecycle`, which has no other option.
 };

@@ -65,8 +65,14 @@ class Sweep {
             (options_.generator.lifecycle == LifecycleEdits::kNone && has_void_bound(result))};
     const std::scoped_lock lock(mutex_);
     summary_.add_result(generated, result, lifecycle);
+    std::string text = generated.text;
+    if (options_.generator.has_disasters) {
+      const DisasterResult disaster = DisasterResult::from_run(scenario, result);
+      summary_.add_disaster(generated, disaster);
+      text = fmt::format("# {}\n{}", disaster.format_line(), text);
+    }
     if (result.has_violations() || lifecycle.has_failure() || options_.save_all) {
-      save_scenario(index, generated.text, scenario, result, lifecycle);
+      save_scenario(index, text, scenario, result, lifecycle);
     }
     const ScheduleCounts& counts = summary_.get_totals();
     if (counts.total % kProgressInterval == 0 && counts.total < options_.count) {

@@ -9,6 +9,10 @@
 namespace synctree::lab {
 namespace {
 
+const char* get_link_group(const GeneratedScenario& scenario) {
+  return scenario.is_surveyed ? "surveyed" : "proven";
+}
+
 Json describe_counts(const ScheduleCounts& counts) {
   Json json{{"schedules", counts.total}, {"failed", counts.failed}, {"unsafe", counts.unsafe}};
   for (std::size_t index = 0; index < kPromiseCount; ++index) {
@@ -25,6 +29,11 @@ Json describe_counts(const ScheduleCounts& counts) {
   json["avoidable_by_centering"] = counts.avoidable_by_centering;
   json["late_locks"] = counts.late_locks;
   json["needless_revocations"] = counts.needless_revocations;
+  if (counts.disasters.count_schedules() == 0) return json;
+  json["transmit_ppm_sum"] = counts.disasters.transmit_ppm_sum;
+  json["recovery_s"]["never"] = counts.disasters.unrecovered_count;
+  for (const auto& [recovery_s, count] : counts.disasters.counts_by_recovery_s)
+    json["recovery_s"][std::to_string(recovery_s)] = count;
   return json;
 }
 
@@ -55,6 +64,7 @@ std::string format_counts(const std::string& name, const ScheduleCounts& counts)
   if (counts.late_locks > 0) liveness += fmt::format("; {} late locks", counts.late_locks);
   if (counts.needless_revocations > 0)
     liveness += fmt::format("; {} revocations without an edit", counts.needless_revocations);
+  if (counts.disasters.count_schedules() > 0) liveness += "; " + counts.disasters.format_line();
   return fmt::format("{}: {} schedules, {} unsafe{}{}", name, counts.total, counts.unsafe, safety,
                      liveness);
 }
@@ -86,11 +96,16 @@ void ScheduleCounts::add_result(const CheckResult& result, LifecycleFailures lif
 
 void SweepSummary::add_result(const GeneratedScenario& scenario, const CheckResult& result,
                               LifecycleFailures lifecycle) {
-  const std::string links = scenario.is_surveyed ? "surveyed" : "proven";
+  const std::string links = get_link_group(scenario);
   totals_.add_result(result, lifecycle);
   counts_by_links_[links].add_result(result, lifecycle);
   if (scenario.fault_kind.empty()) return;
   counts_by_fault_[fmt::format("{}/{}", links, scenario.fault_kind)].add_result(result, lifecycle);
+}
+
+void SweepSummary::add_disaster(const GeneratedScenario& scenario, const DisasterResult& result) {
+  totals_.disasters.add_result(result);
+  counts_by_links_[get_link_group(scenario)].disasters.add_result(result);
 }
 
 std::vector<std::string> SweepSummary::format_lines() const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "lab/checker/check_result.hpp"
+#include "lab/sweep/disaster_result.hpp"
 #include "lab/sweep/generator.hpp"
 
 namespace synctree::lab {
@@ -30,6 +31,7 @@ struct ScheduleCounts {
   std::uint64_t late_locks = 0;
   std::uint64_t needless_revocations = 0;
   std::array<std::map<Detectability, std::uint64_t>, kPromiseCount> verdicts;
+  DisasterTotals disasters;
 
   void add_result(const CheckResult& result, LifecycleFailures lifecycle = {});
 };
@@ -38,6 +40,7 @@ class SweepSummary {
  public:
   void add_result(const GeneratedScenario& scenario, const CheckResult& result,
                   LifecycleFailures lifecycle = {});
+  void add_disaster(const GeneratedScenario& scenario, const DisasterResult& result);
 
   [[nodiscard]] const ScheduleCounts& get_totals() const { return totals_; }
   [[nodiscard]] std::vector<std::string> format_lines() const;

@@ -1,8 +1,10 @@
 """Runs `synctree-lab sweep` as a user would."""
 
 import json
+import re
 import subprocess
 import tomllib
+from collections import Counter
 
 import pytest
 
@@ -110,3 +112,17 @@ def test_short_lifecycle_sweep_has_no_failure(edits, tmp_path):
     run_sweep(tmp_path, "--count=40", "--lifecycle", edits)
     totals = json.loads((tmp_path / "summary-1-0.json").read_text())["total"]
     assert (totals["schedules"], totals["failed"]) == (40, 0)
+
+
+def test_disaster_sweep_is_safe_and_sums_the_figures_of_its_schedules(tmp_path):
+    run_sweep(tmp_path, "--count=4", "--disasters", "--save-all")
+    totals = json.loads((tmp_path / "summary-1-0.json").read_text())["total"]
+    assert (totals["schedules"], totals["failed"]) == (4, 0)
+    figures = [
+        re.findall(r"# transmit_ratio (\S+), recovery (\w+)", path.read_text())[0]
+        for path in tmp_path.glob("sweep-*.toml")
+    ]
+    ratios = [float(ratio) for ratio, _ in figures]
+    assert min(ratios) < 1
+    assert totals["transmit_ppm_sum"] / 1e6 == pytest.approx(sum(ratios), abs=1e-3)
+    assert Counter(totals["recovery_s"]) == Counter(recovery for _, recovery in figures)
