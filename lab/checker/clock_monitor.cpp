@@ -216,6 +216,15 @@ void ClockMonitor::check_error(ScenarioTime time, const ClockReading& reading) {
   if (reading.state == ClockState::kLocked && abs_error_ns > scenario_->phase_budget_ns) {
     failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
   }
+  if (!reading.has_healthy_holdover) return;
+  const ScenarioNode& node = scenario_->nodes[min_slack_ns_.node];
+  const double limit_ns =
+      scenario_->oscillator_classes[node.oscillator_class].declared_healthy_holdover_ns;
+  if (node.role == Role::kGrandmaster && node.parents.empty() && reading.bound_ns > limit_ns) {
+    failure_log_.record_failure(Promise::kTraceability, time,
+                                "healthy holdover with bound {:.1f} ns, healthy_holdover_ns {:.0f}",
+                                reading.bound_ns, limit_ns);
+  }
 }
 
 void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading) {

@@ -22,8 +22,8 @@ ScenarioTime find_survey_end(const SpanSet& service, ScenarioTime start, Duratio
 
 bool changes_survey_limits(const ConfigEdit& edit) {
   return edit.removes_parents || edit.is_commissioned || edit.max_asymmetry_ns != 0 ||
-         edit.max_asymmetry_change_ns != 0 || edit.min_round_trip_ns != 0 ||
-         edit.floor_window_s != 0 || edit.delay_asymmetry_ns != 0 ||
+         edit.max_asymmetry_change_ns != 0 || edit.max_round_trip_change_ns != 0 ||
+         edit.min_round_trip_ns != 0 || edit.floor_window_s != 0 || edit.delay_asymmetry_ns != 0 ||
          edit.max_timestamp_error_ns != 0 || edit.oscillator_scale != ConfigEdit{}.oscillator_scale;
 }
 

@@ -24,6 +24,7 @@ void apply_reload_keys(const ScenarioEvent& event, const ConfigEdit& edit, NodeC
     if (!names_parent(event, parent)) continue;
     add_to_limit(parent.path.max_asymmetry_ns, edit.max_asymmetry_ns);
     add_to_limit(parent.path.max_asymmetry_change_ns, edit.max_asymmetry_change_ns);
+    add_to_limit(parent.path.max_round_trip_change_ns, edit.max_round_trip_change_ns);
     add_to_limit(parent.path.min_round_trip_ns, edit.min_round_trip_ns);
     add_to_limit(parent.path.floor_window_s, edit.floor_window_s, 1);
     add_to_limit(parent.third_party.max_error_ns, edit.max_error_ns);
@@ -68,8 +69,9 @@ EditTime find_edit_time(const ScenarioEvent& event, ScenarioTime start_time, Sce
 }
 
 void remove_narrowing(ConfigEdit& edit) {
-  for (double* change : {&edit.max_asymmetry_ns, &edit.max_asymmetry_change_ns,
-                         &edit.floor_window_s, &edit.max_error_ns, &edit.max_timestamp_error_ns}) {
+  for (double* change :
+       {&edit.max_asymmetry_ns, &edit.max_asymmetry_change_ns, &edit.max_round_trip_change_ns,
+        &edit.floor_window_s, &edit.max_error_ns, &edit.max_timestamp_error_ns}) {
     *change = std::max(*change, 0.0);
   }
   edit.min_round_trip_ns = std::min(edit.min_round_trip_ns, 0.0);

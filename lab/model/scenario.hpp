@@ -236,6 +236,7 @@ struct ConfigEdit {
   bool is_commissioned = false;
   double max_asymmetry_ns = 0;
   double max_asymmetry_change_ns = 0;
+  double max_round_trip_change_ns = 0;
   double min_round_trip_ns = 0;
   double floor_window_s = 0;
   double delay_asymmetry_ns = 0;

@@ -97,6 +97,7 @@ void read_reconfigure(const TomlTable& table, const Scenario& scenario, Scenario
       .is_commissioned = table.get_boolean("commissioned", false),
       .max_asymmetry_ns = added.get_number("max_asymmetry_ns", 0, kChangeRange),
       .max_asymmetry_change_ns = added.get_number("max_asymmetry_change_ns", 0, kChangeRange),
+      .max_round_trip_change_ns = added.get_number("max_round_trip_change_ns", 0, kChangeRange),
       .min_round_trip_ns = added.get_number("min_round_trip_ns", 0, kChangeRange),
       .floor_window_s = added.get_number("floor_window_s", 0, {-1e6, 1e6}),
       .delay_asymmetry_ns = added.get_number("delay_asymmetry_ns", 0, kChangeRange),

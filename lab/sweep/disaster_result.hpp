@@ -12,7 +12,8 @@ namespace synctree::lab {
 
 struct DisasterResult {
   double transmit_ratio = 0;
-  /// Whole seconds from the end of the last event until all radios transmit. Empty if they never do.
+  /// Whole seconds from the end of the last event until all radios transmit. Empty if they never
+  /// do.
   std::optional<int> recovery_s;
 
   [[nodiscard]] static DisasterResult from_run(const Scenario& scenario, const CheckResult& result);

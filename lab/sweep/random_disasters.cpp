@@ -62,7 +62,7 @@ void add_grandmasters(RandomChoices& random, Schedule& schedule) {
          .oscillator = fmt::format(
              "{{ phase_offset_ns = {}, declared = {{ max_offset_ppb = {}, max_drift_ppb_per_s = 0, "
              "max_wander_ppb = {}, max_error_ns = 40, healthy_holdover_ns = {} }} }}",
- offset_ns, max_offset_ppb, has_rubidium ? 0.02 : 2.5, healthy_holdover_ns),
+             offset_ns, max_offset_ppb, has_rubidium ? 0.02 : 2.5, healthy_holdover_ns),
          .max_offset_ppb = max_offset_ppb});
   }
   schedule.grandmaster_count = kGrandmasterCount;
@@ -70,7 +70,7 @@ void add_grandmasters(RandomChoices& random, Schedule& schedule) {
 
 /// The grandmasters feed opposite sides of the ring, and each relay prefers the nearer one.
 void add_ring(RandomChoices& random, Schedule& schedule) {
-  const std::size_t size = random.draw_integer(4, 8);
+  const std::size_t size = random.draw_bernoulli(0.1) ? 16 : random.draw_integer(4, 8);
   const std::size_t half = size / 2;
   for (std::size_t index = 0; index < size; ++index) {
     std::vector<std::size_t> parents{kGrandmasterCount + (index + size - 1) % size,
@@ -147,7 +147,8 @@ void add_power_cut(RandomChoices& random, Schedule& schedule) {
     event.duration_s = cut.duration_s.value() + random.draw_uniform({0, spread_s});
     event.keys = ", power_cycle = true";
     if (random.draw_bernoulli(lost_disk_probability))
-      event.keys += fmt::format(R"(, disk = "{}")", random.draw_element({"empty", "corrupt"}));
+      event.keys +=
+          fmt::format(R"(, disk = "{}")", random.draw_element({"empty", "corrupt", "stale"}));
     schedule.events.push_back(event);
     if (!random.draw_bernoulli(0.1)) continue;
     event.start_s = event.get_last_edge_s() + random.draw_uniform({0.5, 10});
@@ -169,6 +170,11 @@ void add_restarts(RandomChoices& random, Schedule& schedule) {
 void add_jamming(RandomChoices& random, Schedule& schedule) {
   ScheduleEvent jamming = draw_span(random, schedule, kReferenceLoss, {30, 200});
   jamming.targets = random.draw_element<std::set<std::size_t>>({{0}, {1}, {0, 1}, {0, 1}, {0, 1}});
+  for (std::size_t index = kGrandmasterCount; index < schedule.nodes.size(); ++index) {
+    // The only further key of a node is its receiver's.
+    if (!schedule.nodes[index].keys.empty() && random.draw_bernoulli(0.7))
+      jamming.targets.insert(index);
+  }
   jamming.keys = fmt::format(", step_ppb = {}",
                              random.draw_element({-1, 0, 1}) * schedule.nodes[0].max_offset_ppb);
   schedule.events.push_back(jamming);
@@ -185,6 +191,23 @@ void add_standing_queues(RandomChoices& random, Schedule& schedule) {
   if (direction >= 2) queue.burst_down = burst;
   if (direction <= 2) queue.burst_up = burst;
   schedule.events.push_back(queue);
+}
+
+/// The queue is on a node's own last mile, so all of its parents share it.
+void add_access_queue(RandomChoices& random, Schedule& schedule) {
+  ScheduleEvent queue = draw_span(random, schedule, kShiftDelay, {10, 150});
+  queue.targets = {random.draw_integer(kGrandmasterCount, schedule.nodes.size() - 1)};
+  const char* direction = random.draw_element({"down", "up"});
+  queue.keys = fmt::format(", {}_ns = {}", direction, random.draw_rounded({5e3, 2e6}));
+  schedule.events.push_back(queue);
+}
+
+/// An operator widens a true limit, and later restores it.
+void add_edit(RandomChoices& random, Schedule& schedule) {
+  ScheduleEvent edit = draw_span(random, schedule, kReconfigure, {10, 150});
+  edit.targets = {draw_relay(random, schedule)};
+  edit.keys = ", add = { max_asymmetry_ns = 20 }";
+  schedule.events.push_back(edit);
 }
 
 void add_link_cut(RandomChoices& random, Schedule& schedule) {
@@ -227,6 +250,11 @@ Schedule draw_regional_network(RandomChoices& random, bool is_surveyed) {
   }
   for (std::size_t count = random.draw_integer(3, 6); count > 0; --count)
     add_radio(random, schedule);
+  const double receiver_probability = random.draw_element({0.0, 0.0, 0.2});
+  for (std::size_t index = kGrandmasterCount; index < schedule.nodes.size(); ++index) {
+    if (random.draw_bernoulli(receiver_probability))
+      schedule.nodes[index].keys = ", gnss_error_ns = 100";
+  }
 
   const double survey_s = is_surveyed ? to_seconds(compute_survey_duration(kFloorWindowS)) : 0;
   schedule.profile.startup_s = 60 + survey_s;
@@ -241,7 +269,7 @@ void add_disasters(RandomChoices& random, Schedule& schedule) {
   for (std::size_t count = random.draw_integer(2, 5); count > 0; --count) {
     random.draw_element({add_power_cut, add_power_cut, add_power_cut, add_jamming, add_jamming,
                          add_standing_queues, add_standing_queues, add_restarts, add_link_cut,
-                         add_rain_fade})(random, schedule);
+                         add_access_queue, add_edit, add_rain_fade})(random, schedule);
   }
 }
 

@@ -152,8 +152,9 @@ class OperationGenerator {
     if (const std::optional<double> window_s = schedule_.profile.floor_window_s)
       edits.insert(edits.end(), {", commissioned = true",
                                  format_addition("floor_window_s", std::round(*window_s / 5))});
-    if (has_key(get_node().link, "max_asymmetry_change_ns"))
-      edits.push_back(format_addition("max_asymmetry_change_ns", change_ns));
+    for (const char* key : {"max_asymmetry_change_ns", "max_round_trip_change_ns"}) {
+      if (has_key(get_node().link, key)) edits.push_back(format_addition(key, change_ns));
+    }
     if (has_receiver() || schedule_.profile.has_third_parties)
       edits.push_back(format_addition("max_error_ns", change_ns));
     const std::string peers = draw_peers();

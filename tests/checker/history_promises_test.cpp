@@ -50,6 +50,21 @@ TEST(Traceability, EndsAHealthyHoldoverAtItsDeclaredLimitAPowerCycleOrAReset) {
   EXPECT_EQ(count_failures(reset, 60s), 3);
 }
 
+TEST(Traceability, EndsAHealthyHoldoverAtItsPublishedBound) {
+  const auto count_failures = [](double bound_ns) {
+    Scenario scenario = make_test_scenario(format_event("reference_loss", "gm-a", 10));
+    scenario.oscillator_classes[scenario.nodes[kGrandmasterA].oscillator_class]
+        .declared_healthy_holdover_ns = 290;
+    return count_violations(run_script(scenario, [&](ScriptedRead& read) {
+      if (!read.matches(kGrandmasterA, 50s, 60s)) return;
+      read.has_healthy_holdover = true;
+      read.bound_ns = bound_ns;
+    }))["traceability"];
+  };
+  EXPECT_EQ(count_failures(290), 0);
+  EXPECT_GT(count_failures(291), 0);
+}
+
 TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
   const auto check_lock_until = [](ScenarioTime end) {
     return check_script(format_event("crash", "gm-b", 10), [&](ScriptedRead& read) {

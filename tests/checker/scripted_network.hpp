@@ -86,6 +86,7 @@ struct ScriptedRead {
   std::uint32_t power_cycle_count = 0;
   ParentMask weighted_standbys = 0;
   std::uint32_t standby_exchange_count = 1;
+  bool has_healthy_holdover = false;
   bool is_rejected = false;  ///< Only a new reader gets the reading.
 
   [[nodiscard]] bool matches(NodeIndex expected_node, ScenarioTime start,
@@ -135,7 +136,8 @@ inline void feed_node(const Scenario& scenario, NodeIndex node, const Script& sc
                         .state = *read.state,
                         .parent = read.parent == kNoNode ? 0 : to_clock_identity(read.parent),
                         .grandmaster = to_clock_identity(read.grandmaster),
-                        .weighted_standbys = read.weighted_standbys};
+                        .weighted_standbys = read.weighted_standbys,
+                        .has_healthy_holdover = read.has_healthy_holdover};
     }
     if (read.state) sample.reading->frequency_bound_ppb = read.frequency_bound_ppb;
     if (read.is_rejected) std::swap(sample.reading, sample.rejected_reading);
