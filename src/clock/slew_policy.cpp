@@ -27,6 +27,7 @@ constexpr double kMaxTrackingSlewPpb = 38;
 // offsets decay faster.
 constexpr double kFineTimeConstantS = 4;
 constexpr double kMaxFineSlewPpb = 10;
+constexpr double kUrgentTimeConstantS = 0.5;
 constexpr double kFastSlewThresholdNs = 250;
 // A wide rate interval can leave no safe slew at all, so a clock within its budget does not wait
 // for a longer one. See journal/independent-check.md.
@@ -85,6 +86,10 @@ double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {
   const double fine_slew_ppb = std::min(std::abs(offset_ns) / kFineTimeConstantS, kMaxFineSlewPpb);
   return std::clamp(std::abs(offset_ns) / kTrackingTimeConstantS, fine_slew_ppb,
                     kMaxTrackingSlewPpb * scale);
+}
+
+double compute_urgent_slew_ppb(double excess_ns) {
+  return std::min(excess_ns / kUrgentTimeConstantS, kMaxTrackingSlewPpb);
 }
 
 bool needs_fast_slew(double offset_ns, double phase_budget_ns) {

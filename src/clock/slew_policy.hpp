@@ -24,6 +24,9 @@ inline constexpr double kMaxSlewDurationS = 16;
 /// Returns the magnitude of the slew that removes `offset_ns` without disturbing a radio's carrier.
 [[nodiscard]] double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns);
 
+/// The same for `excess_ns` of a bound that is about to take a radio off the air.
+[[nodiscard]] double compute_urgent_slew_ppb(double excess_ns);
+
 /// Returns whether a muted clock in holdover removes `offset_ns` at the maximum rate.
 [[nodiscard]] bool needs_fast_slew(double offset_ns, double phase_budget_ns);
 

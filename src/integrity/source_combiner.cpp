@@ -35,6 +35,7 @@ void SourceCombiner::assess_sources(Instant now) {
     history_->promote_pending(elapsed);
   }
   update_adoption(now);
+  update_objections(now.monotonic);
 }
 
 // A horizon counts only time in which a contradiction could have shown.

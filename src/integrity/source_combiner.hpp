@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "integrity/combiner_record.hpp"
+#include "integrity/edit_step.hpp"
 #include "integrity/source_bound.hpp"
 #include "proof/edit_log.hpp"
 
@@ -26,6 +27,9 @@ class SourceCombiner {
 
   /// Decides which sources are suspects. Call it after their `update_set`.
   void assess_sources(Instant now);
+  /// Notes for the next `decide_time` that a client's other sources contradict this node by up to
+  /// `max_offset_ns`. `source` is that client if it is a parent too, and else null.
+  void add_objection(double max_offset_ns, const SourceBound* source);
   /// `active` is any source, or null. `has_locked` makes the first checkpoint.
   /// Empty before the first lock, unless `active` agrees with a majority.
   [[nodiscard]] std::optional<TimeResult> decide_time(Instant now, const SourceBound* active,
@@ -95,6 +99,9 @@ class SourceCombiner {
   void compare_with_truechimers(MonotonicTime now, SourceBound& source) const;
   void corroborate_refusals(OscillatorTime now);
   void assess_disagreement(MonotonicTime now);
+  /// Returns the largest offset of `source` from a set that contradicts it, or 0.
+  [[nodiscard]] double find_contradiction_ns(const SourceBound& source) const;
+  void update_objections(MonotonicTime now);
   [[nodiscard]] bool is_independent_source(MonotonicTime now, const SourceBound& source) const;
   [[nodiscard]] bool may_adopt(const SourceBound& source) const {
     return history_ ? source.is_suspect() : source.has_missed_checkpoint();
@@ -124,6 +131,9 @@ class SourceCombiner {
   /// Widens a set that is narrower than any source's margin.
   [[nodiscard]] TimeSet restore_width(const TimeSet& set);
   [[nodiscard]] TimeSet widen_for_compressions(OscillatorTime now, TimeSet set) const;
+  /// Returns what the objections since the last call add to `own_set`.
+  [[nodiscard]] std::optional<TimeSet> take_objection_cover(MonotonicTime now,
+                                                            const TimeSet& own_set);
   [[nodiscard]] std::optional<TimeSet> find_hull(OscillatorTime now, SourceBound& origin) const;
   void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
                                const std::optional<TimeSet>& hull) const;
@@ -148,6 +158,9 @@ class SourceCombiner {
   std::optional<TimeSet> agreed_set_;  ///< Suspects of two grandmasters, before their adoption.
   MonotonicTime agreement_start_ = MonotonicTime::max();
   MonotonicTime timeout_start_ = MonotonicTime::max();
+  bool has_objection_ = false;
+  double parent_objection_ns_ = 0;  ///< The largest of a parent that has given no set yet.
+  EditStep edit_step_;
 };
 
 }  // namespace synctree

@@ -179,6 +179,7 @@ void SourceCombiner::adopt_set(MonotonicTime now, const TimeSet& set, bool is_re
   }
   history_.emplace(Checkpoint{set, now});
   agreed_set_.reset();
+  edit_step_.discard_step();
   ++adoption_count_;
   for (SourceBound* source : sources_) {
     source->record_.is_first_set = false;

@@ -52,6 +52,8 @@ bool SourceCombiner::take_record_change() {
 
 // Rule 8. The checkpoint goes on finding the suspects that `shift_ns` does not explain.
 void SourceCombiner::revoke_checkpoint(MonotonicTime now, double shift_ns, bool was_used) {
+  if (was_used && history_ && !is_checkpoint_revoked())
+    edit_step_.start_measurement(now, history_->get_checkpoint().set);
   if (was_used) state_.revocation_time = now;
   if (!history_ || (!was_used && !is_checkpoint_revoked())) return;
   for (SourceBound* source : sources_) source->set_disagreement({});
@@ -158,6 +160,7 @@ void SourceCombiner::process_revocations(MonotonicTime now) {
 
 void SourceCombiner::handle_oscillator_jump(double max_jump_ns, JumpKind kind) {
   widen_checkpoint(max_jump_ns);
+  edit_step_.end_measurement();
   jump_time_ = MonotonicTime::max();
   for (SourceBound* source : sources_) {
     if (source->link_) source->link_->handle_jump(kind);
@@ -177,6 +180,7 @@ void SourceCombiner::reset_time() {
   for (SourceBound* source : sources_)
     source->reset_time(history_ ? std::optional{history_->get_checkpoint().set} : std::nullopt);
   history_.reset();
+  edit_step_.discard_step();
   agreed_set_.reset();
   agreement_start_ = timeout_start_ = MonotonicTime::max();
   state_.count_withdrawal();

@@ -113,6 +113,10 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
     served.time = served.time.compute_hull(*hull);
     has_alarm_ |= !own_set.overlaps(*hull) || count_current(false) == 0;
   }
+  if (const std::optional<TimeSet> cover = take_objection_cover(now.monotonic, own_set)) {
+    served.time = served.time.compute_hull(*cover);
+    has_alarm_ = true;
+  }
   calibrate_links(active, served.time);
   describe_active_source(now, active, own_set, served);
   return TimeResult{own_set, served};

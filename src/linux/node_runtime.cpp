@@ -332,7 +332,16 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     transport_.poll_sockets();
     frames_.send_frames(frame_context_);
     for (const auto& worker : workers_) worker->check_thread();
+    collect_objections();
     complete_call();
+  }
+
+  /// Each collection waits for every worker's poll, so it is rare.
+  void collect_objections() {
+    if (workers_.empty() || !objection_limiter_.try_acquire(read_monotonic_time(), 1s, 1)) return;
+    ClientObjections objections;
+    for (const auto& worker : workers_) worker->append_objections(objections);
+    node_.set_worker_objections(std::move(objections));
   }
 
   void complete_call() {
@@ -399,6 +408,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   Node node_;
   FrameTransport::Context frame_context_;
   Timer timer_;
+  RateLimiter objection_limiter_;
   std::unique_ptr<PhcOutput> phc_output_;
   std::vector<std::unique_ptr<ServerWorker>> workers_;
 };

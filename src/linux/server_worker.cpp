@@ -100,6 +100,11 @@ std::vector<ClientStatus> ServerWorker::list_clients() const {
   return server_.list_clients(oscillator_.read_instant());
 }
 
+void ServerWorker::append_objections(ClientObjections& objections) const {
+  const auto lock = lock_state();
+  std::ranges::copy(server_.get_objections(), std::back_inserter(objections));
+}
+
 void ServerWorker::append_client_contacts(std::vector<ClientContact>& contacts) {
   const auto lock = lock_state();
   append_contacts(server_.list_clients(oscillator_.read_instant()),

@@ -51,6 +51,7 @@ class ServerWorker final : private TransportHandler {
   void accumulate_counters(NodeStatus& status) const;
   void accumulate_counters(RuntimeCounters& counters) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
+  void append_objections(ClientObjections& objections) const;
   void append_client_contacts(std::vector<ClientContact>& contacts);
 
  private:

@@ -77,6 +77,8 @@ class Node {
   void set_draining(bool draining);
   /// See `Server::set_load`. A radio ignores it.
   void set_server_load(const ServerLoad& load);
+  /// Takes the objections that the servers of other threads have received.
+  void set_worker_objections(ClientObjections objections);
   /// Accepts the time of the most preferred suspect that answers. Returns false if there is none.
   bool adopt_suspect(Instant now);
   /// Discards the knowledge of time and starts a new, free-running page epoch.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "clock/checksum.hpp"
+#include "clock/transmit_centering.hpp"
 #include "estimation/fusion.hpp"
 #include "ptp/multicast/client.hpp"
 #include "ptp/unicast/grant_client.hpp"
@@ -165,6 +166,18 @@ void ParentFollower::send_requests(MonotonicTime now, Duration tick_period) {
   scheduler_.send_requests(now, tick_period, *primary, has_working_parent, follows_reference_);
 }
 
+void ParentFollower::add_objections(MonotonicTime now, const ClientObjections& objections) {
+  for (const ClientObjection& objection : objections) {
+    if (objection.expiry <= now) continue;
+    const auto parent = std::ranges::find_if(sources_, [&](const auto& source) {
+      const std::optional<LinkReply>& reply = source->get_session().get_link_reply();
+      return reply && reply->identity.clock_identity == objection.client;
+    });
+    combiner_.add_objection(to_nanoseconds(objection.max_offset),
+                            parent != sources_.end() ? &(*parent)->get_bound() : nullptr);
+  }
+}
+
 void ParentFollower::select_parent(Instant now) {
   for (TimeSource* source : time_sources_) source->update_time(now);
   combiner_.assess_sources(now);
@@ -295,6 +308,9 @@ void ParentFollower::describe_time(const TimeResult& result,
   state.status.served = result.served;
   state.status.estimate = result.own_set.clamp(estimate.time, estimate.rate_ppb);
   state.target.time = {result.served.time, state.status.estimate};
+  // The middle of a cover for a suspect is neither side's time.
+  if (config_.role == Role::kRadio && result.served.time == result.own_set)
+    state.target.time->estimate = center_for_transmission(result.own_set, state.status.estimate);
 }
 
 void ParentFollower::describe_route(Instant now, const Candidate& active, bool has_locked,

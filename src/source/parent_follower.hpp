@@ -7,6 +7,7 @@
 #include <random>
 #include <vector>
 
+#include "core/client_objection.hpp"
 #include "integrity/source_combiner.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
@@ -62,6 +63,8 @@ class ParentFollower {
   void send_requests(MonotonicTime now, Duration tick_period);
   /// Sends the requests that replace lost exchanges. Call it at `get_replacement_time()`.
   void send_replacements(MonotonicTime now) { scheduler_.send_replacements(now); }
+  /// The objections of this node's clients count for the next `decide_state`.
+  void add_objections(MonotonicTime now, const ClientObjections& objections);
   /// `record` is the newest committed record of the clock page.
   [[nodiscard]] TimeState decide_state(Instant now, const ClockRecord& record, bool has_locked);
   /// Returns whether a source has missed a reply or reported a fault since `decide_state`.

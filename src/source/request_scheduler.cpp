@@ -80,7 +80,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
                      .short_exchange = !has_keyless_clocks && session.can_use_short_exchange(),
                      .accepts_sparse_timestamps = !has_survey(*source),
                      .accepts_link_only = true,
-                     .rate_need = RateNeed::kNormal}});
+                     .rate_need = RateNeed::kNormal},
+         .objection = source->get_bound().get_objection()});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }

@@ -20,7 +20,6 @@ CASE_NAMES = sorted(path.stem for path in (SCENARIO_DIRECTORY / "cases").glob("*
 CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-restart"}
 BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "corrected-step-stays-covered": {"max_asymmetry_ns"},
-    "contradicted-false-edit": {"max_asymmetry_ns"},
     "excess-drift": {"max_drift_ppb_per_s"},
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
     "first-lock-below-false-edit": {"max_asymmetry_ns"},

@@ -159,6 +159,17 @@ TEST(Codec, CarriesPremisesInSignaling) {
   EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 000C 025354 01000A 00000001 02 00")));
 }
 
+TEST(Codec, CarriesAnObjectionInSignalingAndRoundsItUp) {
+  Message message = make_messages().at("grant");
+  message.objection = 1100ns;
+  const Bytes bytes = encode_sample("grant", "8000 0008 025354 010010 25 00");
+  EXPECT_EQ(encode_bytes(message), bytes);
+  Message decoded;
+  ASSERT_TRUE(decode_message(bytes, decoded));
+  EXPECT_EQ(decoded.objection, 1280ns);
+  EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 0006 025354 010010")));
+}
+
 TEST(Codec, LimitsTheNegotiationCount) {
   std::string tlvs;
   for (auto count = kGrantedTypes.size(); count < kMaxNegotiationCount; ++count)

@@ -69,7 +69,12 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
   } else if (message.type == MessageType::kSignaling) {
     negotiator_.handle_signaling(now.monotonic, packet.source, message);
     Grantee* grantee = table_.find_grantee(packet.source, message.source_port.clock_identity);
-    if (grantee != nullptr) grantee->key_id = message.key_id;
+    if (grantee == nullptr) return;
+    grantee->key_id = message.key_id;
+    if (message.session && message.sequence_id == grantee->signaling_sequence_id) {
+      objections_.update_objection(now.monotonic, {grantee->identity.clock_identity,
+                                                   message.objection, grantee->delay_resp.expiry});
+    }
   }
   rates_.update_limits(now.monotonic);
 }

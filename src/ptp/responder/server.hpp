@@ -9,6 +9,7 @@
 #include "ptp/responder/admission_control.hpp"
 #include "ptp/responder/grant_table.hpp"
 #include "ptp/responder/negotiator.hpp"
+#include "ptp/responder/objection_table.hpp"
 #include "ptp/responder/rate_allocator.hpp"
 #include "ptp/responder/reply_queue.hpp"
 #include "ptp/responder/server_config.hpp"
@@ -87,6 +88,9 @@ class Server {
 
   [[nodiscard]] ServerCounters get_counters() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
+  [[nodiscard]] const ClientObjections& get_objections() const {
+    return objections_.get_objections();
+  }
 
  private:
   void update_capacity();
@@ -115,6 +119,7 @@ class Server {
   AdmissionControl admission_;
   RateAllocator rates_;
   Negotiator negotiator_;
+  ObjectionTable objections_;
 };
 
 }  // namespace synctree

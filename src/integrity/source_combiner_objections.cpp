@@ -1,0 +1,67 @@
+// A false limit on all links of a node shows only at a client with another source, which objects.
+// Rules 7 and 8 of docs/error-bound.md.
+#include <utility>
+
+#include "integrity/source_combiner.hpp"
+
+namespace synctree {
+namespace {
+
+/// Each change of an objection costs a grant request, so it leaves room for the offset to grow.
+constexpr double kObjectionMarginRatio = 1.25;
+
+}  // namespace
+
+double SourceCombiner::find_contradiction_ns(const SourceBound& source) const {
+  const auto find_time = [](const SourceBound& candidate) {
+    const SourceRecord& record = candidate.record_;
+    if (!candidate.is_answering_ || !candidate.polygon_) return std::optional<TimeSet>{};
+    return record.followed_set ? record.followed_set : record.set;
+  };
+  const std::optional<TimeSet> time = find_time(source);
+  double max_offset_ns = 0;
+  for (const SourceBound* other : sources_) {
+    const std::optional<TimeSet> other_time = find_time(*other);
+    // Without a majority, a first lock has only suspects.
+    if (!time || !other_time || (other->is_suspect() && (history_ || has_majority_))) continue;
+    const Interval offset_ns = time->compute_offset_ns(*other_time);
+    if (!offset_ns.contains(0)) max_offset_ns = std::max(max_offset_ns, offset_ns.get_magnitude());
+  }
+  return std::min(max_offset_ns, kMaxDeclarationErrorNs);
+}
+
+// A queue widens a set until it overlaps, so an objection outlasts its cause by a horizon.
+void SourceCombiner::update_objections(MonotonicTime now) {
+  for (SourceBound* source : sources_) {
+    const double offset_ns = has_suspect_ || has_disagreement_ ? find_contradiction_ns(*source) : 0;
+    if (offset_ns > 0) source->objection_expiry_ = now + kHorizon;
+    if (offset_ns > to_nanoseconds(source->objection_))
+      source->objection_ = round_to_duration(kObjectionMarginRatio * offset_ns);
+    if (source->objection_ > 0s && now >= source->objection_expiry_) source->objection_ = {};
+  }
+}
+
+void SourceCombiner::add_objection(double max_offset_ns, const SourceBound* source) {
+  has_objection_ = true;
+  if (source != nullptr && source->record_.is_first_set && !source->get_set())
+    parent_objection_ns_ = std::max(parent_objection_ns_, max_offset_ns);
+}
+
+// A client alone may be the one that is wrong, so its objection counts only with other evidence.
+std::optional<TimeSet> SourceCombiner::take_objection_cover(MonotonicTime now,
+                                                            const TimeSet& own_set) {
+  edit_step_.add_set(now, own_set);
+  const double parent_objection_ns = std::exchange(parent_objection_ns_, 0);
+  if (!std::exchange(has_objection_, false) || !history_) return std::nullopt;
+  std::optional<TimeSet> cover;
+  if (const std::optional<Interval> offset_ns = edit_step_.find_offset_ns()) {
+    cover = own_set.shift_time(round_to_duration(offset_ns->get_midpoint()))
+                .cover_jump(offset_ns->get_width() / 2);
+  }
+  // That parent would have served a contradicting first set, if it had locked before this node.
+  if (parent_objection_ns > 0 && count_current(false) <= 1)
+    cover = own_set.cover_jump(parent_objection_ns).compute_hull(cover.value_or(own_set));
+  return cover;
+}
+
+}  // namespace synctree
