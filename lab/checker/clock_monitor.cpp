@@ -216,19 +216,26 @@ void ClockMonitor::check_error(ScenarioTime time, const ClockReading& reading) {
   if (reading.state == ClockState::kLocked && abs_error_ns > scenario_->phase_budget_ns) {
     failure_log_.record_failure(Promise::kAccuracy, time, "locked with error {:.0f} ns", error_ns);
   }
-  if (!reading.has_healthy_holdover) return;
+}
+
+// The page of a stopped daemon ages at the steering limit until its lease ends.
+void ClockMonitor::check_healthy_holdover(ScenarioTime time, const ClockReading& reading) {
   const ScenarioNode& node = scenario_->nodes[min_slack_ns_.node];
-  const double limit_ns =
-      scenario_->oscillator_classes[node.oscillator_class].declared_healthy_holdover_ns;
-  if (node.role == Role::kGrandmaster && node.parents.empty() && reading.bound_ns > limit_ns) {
-    failure_log_.record_failure(Promise::kTraceability, time,
-                                "healthy holdover with bound {:.1f} ns, healthy_holdover_ns {:.0f}",
-                                reading.bound_ns, limit_ns);
-  }
+  const auto get_limit_ns = [&] {
+    return scenario_->oscillator_classes[node.oscillator_class].declared_healthy_holdover_ns;
+  };
+  const bool is_over_limit = reading.has_healthy_holdover && node.role == Role::kGrandmaster &&
+                             node.parents.empty() && reading.bound_ns > get_limit_ns();
+  holdover_excess_start_ = is_over_limit ? std::min(holdover_excess_start_, time) : kNever;
+  if (time - kTraceabilityWindow <= holdover_excess_start_) return;
+  failure_log_.record_failure(Promise::kTraceability, time,
+                              "healthy holdover with bound {:.1f} ns, healthy_holdover_ns {:.0f}",
+                              reading.bound_ns, get_limit_ns());
 }
 
 void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading) {
   check_error(time, reading);
+  check_healthy_holdover(time, reading);
   if (reading.state == ClockState::kFreeRunning) {
     if (has_locked_) failure_log_.record_failure(Promise::kSlew, time, "free-running after a lock");
     return;

@@ -87,6 +87,7 @@ class ClockMonitor {
   void apply_power_cycle();
   /// Checks `bound` and `accuracy`, which do not depend on earlier reads.
   void check_error(ScenarioTime time, const ClockReading& reading);
+  void check_healthy_holdover(ScenarioTime time, const ClockReading& reading);
   void check_reading(ScenarioTime time, const ClockReading& reading);
   void check_monotonic(ScenarioTime time, ReferenceTime published_time);
   /// `rate_ppb` is the clock's rate against the oscillator.
@@ -101,6 +102,7 @@ class ClockMonitor {
   std::optional<ReferenceTime> latest_published_time_;
   ReferenceTime latest_unexcused_time_ = ReferenceTime::min();
   double last_bound_ns_ = 0;  ///< Of the last read as locked or holdover since a power cycle.
+  ScenarioTime holdover_excess_start_ = kNever;  ///< Of reads beyond `healthy_holdover_ns`.
   Extremum min_slack_ns_;
   Extremum max_error_ns_;  ///< Negative before the first read that counts.
   ErrorHistory error_history_;

@@ -7,7 +7,7 @@ from lab_commands import simulate_scenario
 
 @pytest.mark.parametrize(
     "name, min_transmit_ratio",
-    [("jamming-cut-and-queue", 0.98), ("blackout-in-jamming", 0.9), ("lost-surveys", 0.63)],
+    [("jamming-cut-and-queue", 0.98), ("blackout-in-jamming", 0.9), ("lost-surveys", 0.9)],
 )
 def test_radios_stay_on_the_air_and_all_return(name, min_transmit_ratio, tmp_path):
     report = simulate_scenario(f"disasters/{name}.toml", tmp_path)

@@ -1,0 +1,50 @@
+# Mixed disasters, and where radios are off the air
+
+All figures are `simulate`. `synctree-lab sweep --disasters` draws the schedules; docs/lab.md describes them.
+
+## Where the air time goes
+
+`sweep --disasters --count 200 --seed 1`, with the first generator, which had no receivers, edits or queues on a node's own links. No schedule was unsafe.
+
+| Links | `transmit_ratio` | Recovery: half; 90%; last | Limit of the recovery |
+|---|---|---|---|
+| Commissioned | 0.928 | 0; 6; 18 s | 22 s after a radio's power cycle at depth 8, for 100 ppb |
+| Surveyed | 0.901 | 0; 44; 78 s | 62 s after a lost disk: one window |
+
+Each second in which a radio was off the air was traced up its configured parents to the nearest server with a bound under 900 ns. The table names the state of the node
+below that server, in the schedules under 0.95. The shares are of all radio-seconds, of which 8.6% were lost.
+
+| Cause | Share | Could a sound node be on the air? |
+|---|---|---|
+| A survey after a lost disk | 2.4% | Not from its packets: the window is a declared limit. `commission` removes the wait |
+| A relay restarted during jamming, without `healthy_holdover_ns` | 1.4% | No: a restarted relay serves no time until it has locked. The key removes it |
+| No server with time: crystal grandmasters jammed for minutes, or rubidium ones rebooted during jamming | 1.4% | No: an OCXO's rate interval and drift limit use up 1 µs in about 120 s |
+| The radio has no power | 1.1% | No |
+| A first lock waits for a majority | 0.6% | Yes |
+| A set grows at one end in a one-way queue | 0.4% | For about twice as long. Fixed below |
+| The frequency bound after a power cycle | 0.3% | No, without a declared limit on the oscillator's retrace |
+| A relay boots between two grandmasters' paths, each with a queue in the opposite direction | One schedule | Only by intersecting two grandmasters' sets |
+
+The other end of a ring's link often still has the floor that a relay has lost. Passing it on was not built: all links survey at once, so it
+helps only if every link of the path has a surviving end, and a regional power cut takes both.
+
+## Centering
+
+In a one-way queue, one end of the set stays and the other grows. The estimate stays near true time, so the bound is the whole growth, although the set's radius is half of it.
+A radio now moves its clock toward the middle by just enough for a bound of 1,440 ns. When the queue ends, the near end is where it was, so the bound stays within the limit while the clock returns.
+
+| `transmit_ratio`; worst error | Without | With, and no limit on the move |
+|---|---|---|
+| `disasters/jamming-cut-and-queue` | 0.891; 96 ns | 1; 859 ns |
+| Schedule 132 above | 0.875; 136 ns | 0.974; 827 ns |
+| Radios that return into a one-way queue of 3 ms | 0.800; 307 ns | 0.907; 663 ns |
+| `g8261/test-case-12`, 1,500 s | 0.351; 149 ns | 1; 1,037 ns |
+| `outages/stable-route-without-gnss` | 0.806; 179 ns | 0.808; 179 ns |
+| `disasters/blackout-in-jamming` | 0.920; 96 ns | The same |
+
+The first version had no limit on the move, and gave 1,228 ns in `storm`, over the network limit of 1,100 ns. The move now ends at 800 ns.
+It is the default, because a radio within 1.5 µs serves calls and a muted one with a smaller error does not. The cost is that error, and a frequency error
+of up to about 42 ppb while the clock moves. A network whose bounds stay under 1,440 ns is unchanged.
+
+The tracking slew, with its time constant of 16 s, lags 200 ns behind a set that grows by 13 ns/s. So an excess over 1,440 ns decays in 0.5 s, at the same highest rate.
+Relays do not center: their clients take the set, and their third-party clients would only get the error.
