@@ -14,6 +14,9 @@
 #include "request_filter_layout.h"
 
 enum { kDelayReqType = 1, kPtpVersion = 2, kFragmentMask = 0x3FFF };
+// An unsigned synctree request without items: its size, and the offset and header of its PAD TLV.
+enum { kPaddedRequestSize = 368, kPadOffset = 44, kTlvHeaderSize = 4, kPadType = 0x8008 };
+enum { kUdpHeaderSize = 8, kIpv6TrailerSize = 2 };
 
 #define DEFINE_MAPPED_ARRAY(name, value_type) \
   struct {                                    \
@@ -107,6 +110,46 @@ static __always_inline __u64 find_permit(const struct FilterSettings* config, __
   return 0;
 }
 
+/// Returns whether the frame has only padding after `kShortFrameSize` bytes.
+static __always_inline int is_short_request(struct __sk_buff* packet, __u64 frame_size,
+                                            int is_checksum_verified) {
+  if (frame_size <= kShortFrameSize) return 1;
+  const int is_ipv4 = packet->protocol == bpf_htons(ETH_P_IP);
+  const __u64 payload_offset =
+      ETH_HLEN + (is_ipv4 ? sizeof(struct iphdr) : sizeof(struct ipv6hdr)) + kUdpHeaderSize;
+  // A transparent clock may write the two bytes after the message, which the checksum covers.
+  const __u64 trailer_size = frame_size - payload_offset - kPaddedRequestSize;
+  if (trailer_size > (is_checksum_verified ? kIpv6TrailerSize : 0)) return 0;
+  __u64 tlv_start = 0;
+  return bpf_skb_load_bytes(packet, payload_offset + kPadOffset, &tlv_start, sizeof(tlv_start)) ==
+             0 &&
+         bpf_be64_to_cpu(tlv_start) >> 32 ==
+             ((__u64)kPadType << 16 | (kPaddedRequestSize - kPadOffset - kTlvHeaderSize));
+}
+
+/// `capacity` must be a constant. It is the number of frame bytes in the record.
+static __always_inline int submit_record(struct __sk_buff* packet, void* ring, __u64 capacity,
+                                         __u64 frame_size, __s64 timestamp_ns,
+                                         int is_checksum_verified) {
+  struct RequestRecord* record =
+      bpf_ringbuf_reserve(ring, __builtin_offsetof(struct RequestRecord, frame) + capacity, 0);
+  if (!record) return TC_ACT_UNSPEC;
+  __u64 copied_size = frame_size;
+  // Otherwise clang checks the bounds of a copy of this register, which the verifier does not
+  // follow.
+  asm volatile("" : "+r"(copied_size));
+  if (copied_size > capacity) copied_size = capacity;
+  if (copied_size < ETH_HLEN || bpf_skb_load_bytes(packet, 0, record->frame, copied_size) != 0) {
+    bpf_ringbuf_discard(record, BPF_RB_NO_WAKEUP);
+    return TC_ACT_UNSPEC;
+  }
+  record->timestamp_ns = timestamp_ns;
+  record->frame_size = frame_size;
+  record->is_checksum_verified = is_checksum_verified;
+  bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP);
+  return TC_ACT_STOLEN;
+}
+
 SEC("tc")
 int synctree_filter(struct __sk_buff* packet) {
   const __u64 frame_size = packet->len;
@@ -125,15 +168,8 @@ int synctree_filter(struct __sk_buff* packet) {
   const __s64 timestamp_ns = read_timestamp(packet, config->uses_hardware_timestamps);
   void* ring = bpf_map_lookup_elem(&rings, &worker_index);
   if (timestamp_ns <= 0 || !ring) return TC_ACT_UNSPEC;
-  struct RequestRecord* record = bpf_ringbuf_reserve(ring, sizeof(*record), 0);
-  if (!record) return TC_ACT_UNSPEC;
-  if (bpf_skb_load_bytes(packet, 0, record->frame, frame_size) != 0) {
-    bpf_ringbuf_discard(record, BPF_RB_NO_WAKEUP);
-    return TC_ACT_UNSPEC;
-  }
-  record->timestamp_ns = timestamp_ns;
-  record->frame_size = frame_size;
-  record->is_checksum_verified = bpf_csum_level(packet, BPF_CSUM_LEVEL_QUERY) >= 0;
-  bpf_ringbuf_submit(record, BPF_RB_NO_WAKEUP);
-  return TC_ACT_STOLEN;
+  const int is_verified = bpf_csum_level(packet, BPF_CSUM_LEVEL_QUERY) >= 0;
+  if (is_short_request(packet, frame_size, is_verified))
+    return submit_record(packet, ring, kShortFrameSize, frame_size, timestamp_ns, is_verified);
+  return submit_record(packet, ring, kMaxRawFrameSize, frame_size, timestamp_ns, is_verified);
 }

@@ -17,8 +17,8 @@ namespace synctree {
 /// expired.
 class RequestFilter {
  public:
-  /// Each ring holds the requests that a full core receives in about 40 ms. Further ones take the
-  /// UDP socket.
+  /// Each ring holds the requests that a full core receives in about 40 ms, or three times as many
+  /// if they are short. Further ones take the UDP socket.
   static constexpr std::uint32_t kRingSize = 4U << 20U;
 
   /// Needs CAP_BPF and CAP_NET_ADMIN, and throws std::system_error if the kernel refuses. Leaves an

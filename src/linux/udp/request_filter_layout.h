@@ -9,6 +9,9 @@ enum {
   kMaxRawRequestSize = 376,
   /// With the Ethernet, IPv6 and UDP headers.
   kMaxRawFrameSize = 14 + 40 + 8 + kMaxRawRequestSize,
+  /// A record of this many frame bytes holds a standard request, or one of synctree up to the
+  /// value of its PAD TLV.
+  kShortFrameSize = 112,
   kFlowWordCount = 9,
   kPermitsPerBucket = 4,
   /// The bits of `Permit::value` that hold the worker's index.
@@ -39,6 +42,7 @@ struct WorkerLease {
   __u8 padding[56];
 };
 
+/// A short record ends after `kShortFrameSize` bytes of `frame`. The others count as zeros.
 struct RequestRecord {
   __s64 timestamp_ns;  ///< Since the epoch of the PHC or of CLOCK_REALTIME.
   __u32 frame_size;

@@ -3,6 +3,7 @@
 #include <linux/bpf.h>
 
 #include <atomic>
+#include <boost/align/align_up.hpp>
 
 #include "clock/page/oscillator_check.hpp"
 #include "core/prefetch.hpp"
@@ -13,8 +14,8 @@
 namespace synctree {
 namespace {
 
-constexpr std::size_t kRecordStride = BPF_RINGBUF_HDR_SZ + sizeof(RequestRecord);
-static_assert(kRecordStride % 8 == 0, "the kernel pads each record to 8 bytes");
+constexpr std::size_t kShortRecordSize = offsetof(RequestRecord, frame) + kShortFrameSize;
+constexpr std::size_t kRecordAlignment = 8;
 
 std::uint64_t load_word(__u64& word) {
   return std::atomic_ref(word).load(std::memory_order_relaxed);
@@ -90,24 +91,35 @@ std::size_t RequestRing::receive_requests() {
   const std::uint64_t end_position =
       std::atomic_ref(producer_pages_.get_value<std::uint64_t>()).load(std::memory_order_acquire);
   const auto records = producer_pages_.get_bytes().subspan(
-      page_size_ + read_position_ % RequestFilter::kRingSize,
-      std::min<std::size_t>(end_position - read_position_, kBatchCapacity * kRecordStride));
-  if (!records.empty()) prefetch_bytes(std::as_bytes(records));
+      page_size_ + read_position_ % RequestFilter::kRingSize, end_position - read_position_);
+  if (records.empty()) return 0;
+  prefetch_bytes(
+      std::as_bytes(records.first(std::min(records.size(), kBatchCapacity * mean_stride_))));
   std::size_t count = 0;
-  for (std::size_t offset = 0; offset < records.size(); offset += kRecordStride) {
-    const std::uint32_t flags = std::atomic_ref(*reinterpret_cast<std::uint32_t*>(&records[offset]))
-                                    .load(std::memory_order_acquire);
-    if ((flags & BPF_RINGBUF_BUSY_BIT) != 0) break;
-    read_position_ += kRecordStride;
-    if ((flags & BPF_RINGBUF_DISCARD_BIT) != 0) continue;
-    parse_record(*reinterpret_cast<const RequestRecord*>(&records[offset + BPF_RINGBUF_HDR_SZ]),
-                 requests_[count++]);
+  std::size_t offset = 0;
+  while (offset < records.size() && count < kBatchCapacity) {
+    const std::uint32_t header =
+        std::atomic_ref(*reinterpret_cast<std::uint32_t*>(&records[offset]))
+            .load(std::memory_order_acquire);
+    if ((header & BPF_RINGBUF_BUSY_BIT) != 0) break;
+    const std::size_t size = header & ~std::uint32_t{BPF_RINGBUF_DISCARD_BIT};
+    if (size == header) {
+      parse_record(*reinterpret_cast<const RequestRecord*>(&records[offset + BPF_RINGBUF_HDR_SZ]),
+                   size == kShortRecordSize, requests_[count++]);
+    }
+    offset += boost::alignment::align_up(BPF_RINGBUF_HDR_SZ + size, kRecordAlignment);
   }
+  read_position_ += offset;
+  if (count > 0) mean_stride_ = offset / count;
   return count;
 }
 
-void RequestRing::parse_record(const RequestRecord& record, Request& request) const {
-  const std::span frame(record.frame, record.frame_size);
+void RequestRing::parse_record(const RequestRecord& record, bool is_short, Request& request) const {
+  std::span frame(record.frame, record.frame_size);
+  if (is_short && frame.size() > kShortFrameSize) {
+    std::ranges::copy(frame.first<kShortFrameSize>(), request.padded_frame.begin());
+    frame = std::span(request.padded_frame).first(frame.size());
+  }
   const FrameHeader header = parse_frame_header(frame).value_or(FrameHeader{});
   request.packet = {
       {.address = header.source_address,

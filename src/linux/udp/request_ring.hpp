@@ -46,10 +46,12 @@ class RequestRing {
     IncomingPacket packet;
     IpAddress local_address{};
     Duration timestamp{};
+    /// The frame of a short record. The bytes after `kShortFrameSize` stay zero.
+    std::array<std::uint8_t, kMaxRawFrameSize> padded_frame{};
   };
 
   [[nodiscard]] std::uint64_t to_kernel_time_ns(MonotonicTime time) const;
-  void parse_record(const RequestRecord& record, Request& request) const;
+  void parse_record(const RequestRecord& record, bool is_short, Request& request) const;
 
   std::uint16_t event_port_;
   std::uint32_t interface_index_;
@@ -63,6 +65,7 @@ class RequestRing {
   SharedMapping consumer_page_;
   SharedMapping producer_pages_;  ///< The producer's position, then the ring twice.
   std::uint64_t read_position_ = 0;
+  std::size_t mean_stride_ = sizeof(RequestRecord);  ///< Of the previous batch.
   std::minstd_rand random_{std::random_device{}()};
   std::array<Request, kBatchCapacity> requests_;
 };
