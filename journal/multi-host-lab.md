@@ -12,7 +12,7 @@ time only add latency between a simulated NIC and its host.
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | How do clocks stay together? | Each host steps true time forward when a status from another host is from its future | Slewing toward the first host needs a rate in every clock read, a lock-free segment list that survives a stopped runner, and a filter. Every node clock is a function of true time, so a forward step is the same as a stall |
-| Transport | One TCP connection for each pair of hosts | UDP needs its own loss detection, fragments at an MTU of 1,500, and a second channel for the records |
+| Transport | UDP with requests for lost datagrams, and TCP for the records | The first version used only TCP; see [below](#why-the-crossings-were-late) |
 | Who sends to another host? | A gateway thread in the runner | A socket in each node process listens outside `--hosts`, and cannot batch |
 | From a node to the gateway | Loopback UDP | A shared ring must survive a writer that is killed or stopped at any instruction |
 | What reaches host 0? | Each node's monitors after the run, about 7 KB | The samples are 5 million a second at 300,000 radios |
@@ -73,6 +73,43 @@ Times are from scenario time 0. The shares are of all 48 cores.
 - **Traffic.** 15% of the packets cross, and the gateway takes 0.14 of a core on each host.
 
 Run 1's check took 14 s, against 1.1 s without outages. It runs on one core, so expect 11 s at 300,000 radios, and minutes after a bad run.
+
+## Why the crossings were late
+
+The 99th percentiles of both runs come in pairs, in ms:
+
+| Run | Hosts 0 and 3 | 1 and 4 | 2 and 5 |
+|---|---|---|---|
+| 2 | 57, 49 | 33, 48 | over 100, over 100 |
+| 3 | 12, 16 | 35, 22 | 77, 74 |
+
+A radio's last standby is on the opposite side of its level, so most of a host's crossings should use the one connection to the host three further on. In run 2,
+host 2's own sampling was never over 68 ms late, but its packets were up to 305 ms late, and host 1 had over twice its steal. So the cause is one connection and not one host.
+The records cannot tell why that path was worse. They do show what TCP made of it: every host's worst latency was 180 to 410 ms, where the UDP probe on such machines had 51 ms.
+After one loss, all later packets wait for the retransmission, in the worst case for a timeout of 200 ms. 3,700 and 4,500 radios lost their locks, for up to 6 s.
+
+`bench/hosts/tunnel.py` joins two hosts by a user-space tunnel with an MTU of 60,000, and `crossing.toml` sends 5 MB/s each way, as between such a pair. Loss is for each
+1,500 bytes, since a tunnel's large packet is lost with any of its fragments. Each cell is one `run` of 40 s on a saturated machine: verdict, p99 and worst latency.
+
+| Tunnel | TCP | UDP | UDP with requests |
+|---|---|---|---|
+| 1 ms | pass, 11, 41 ms | | |
+| 8 ms | pass, 23, 57 ms | | |
+| Up to 5 ms of reordering | pass, 12, 44 ms | | |
+| 5 stalls a second of up to 40 ms | pass, 33, 60 ms | | |
+| 0.2% loss | pass, 16, **218** ms | | |
+| 3 ms, stalls of up to 60 ms, 0.5% loss | **void, 71, 318 ms** | void: 4.0% lost | pass, 59, 113 ms |
+| 1% loss | void, 3.1 s; `locked_ratio` 0.87 | void: 7.8% lost | pass, 28, 58 ms |
+| 3% loss | void: silent for 10 s | void: 22% lost | pass, 46, 105 ms |
+
+Two guesses were wrong: that the receive window or BBR limits a connection once the round trip grows, and that stalls alone suffice. Only loss gives the 200 ms, and
+loss with stalls gives the figures of run 3. Plain UDP was the first fix, and is not enough, because a datagram of 12 KB loses eight times the tunnel's share.
+So the receiver requests each gap at once, and twice more 15 ms apart. Nothing waits for it. The gateway takes 0.10 to 0.11 cores with all three.
+This shows a sufficient cause. Only the next run on separate machines can show that it was the actual one, by `retransmission_count` and `worst_sender_index`.
+
+**The void rule.** One window of 5 s with a median over 20 ms voided a run. 60 hosts have 4,000 such windows. A late or lost packet changes no true time and only worsens a link, so it
+cannot hide a violation, apart from the checks that apply only while a node is locked. It can cause one. So slow seconds now have the budget of a host's own stalls, 1 s plus 2% of the run.
+A run with a violation is still void after five in a row. Lost packets share the 2% limit with late ones, and a status that is 1 s old still voids the run.
 
 ## Size
 

@@ -27,11 +27,11 @@ Connection::Connection(FileDescriptor socket) : socket_(std::move(socket)) {
       "TCP_NODELAY");
 }
 
-std::uint32_t Connection::count_retransmissions() const {
+std::size_t Connection::read_segment_size() const {
   tcp_info info{};
   socklen_t size = sizeof info;
   ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_total_retrans;
+  return info.tcpi_snd_mss;
 }
 
 void Connection::queue_frame(FrameType type, std::span<const std::uint8_t> payload) {

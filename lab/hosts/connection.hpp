@@ -13,8 +13,9 @@ namespace synctree::lab {
 enum class FrameType : std::uint32_t {
   kHello,      ///< `Hello`, the first frame in each direction.
   kKeepAlive,  ///< Empty.
-  kPackets,    ///< A bundle.
-  kStatus,     ///< `Gateway::Status`.
+  kPackets,    ///< A bundle, in `PacketChannel`.
+  kStatus,     ///< `Gateway::Status`, in `PacketChannel`.
+  kResend,     ///< Sequence numbers of lost datagrams, in `PacketChannel`.
   kReady,      ///< Empty, to the first host: every process waits for the start.
   kStart,      ///< Empty, from the first host: scenario time 0.
   kRecords,    ///< To the first host: a chunk of the checker's records.
@@ -38,8 +39,8 @@ class Connection {
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   [[nodiscard]] std::size_t get_unsent_size() const { return output_.size() - sent_size_; }
-  /// Returns the segments that TCP has sent again; 0 if the connection is closed.
-  [[nodiscard]] std::uint32_t count_retransmissions() const;
+  /// Returns the payload size that fits the path MTU; 0 if the connection is closed.
+  [[nodiscard]] std::size_t read_segment_size() const;
 
   void queue_frame(FrameType type, std::span<const std::uint8_t> payload = {});
   /// Returns whether any bytes were queued. An error discards them, and shows in `receive_bytes`.

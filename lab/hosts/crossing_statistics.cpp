@@ -12,9 +12,10 @@ constexpr Duration kMaxLatency = 1s;
 /// With more, a relay's reply arrives after its next request. A skew adds to the latency.
 constexpr Duration kMaxMedianLatency = 20ms;
 constexpr Duration kMaxClockSkew = 20ms;
-/// One exchange period of a radio.
-constexpr Duration kMaxTailLatency = 62'500us;
-constexpr double kTailQuantile = 0.98;
+/// In this time, nodes can lose their locks to such a latency.
+constexpr Duration kMinHarmfulStreak = 5s;
+/// Of the run's time, and of its packets. A host's own stalls have the same limit.
+constexpr double kMaxImpairedShare = 0.02;
 constexpr double kMaxDroppedShare = 1e-4;
 
 double to_milliseconds(Duration duration) { return to_seconds(duration) * 1e3; }
@@ -42,20 +43,35 @@ Duration LatencyHistogram::compute_quantile(double quantile) const {
   return maximum_;
 }
 
+void CrossingStatistics::add_window(const LatencyHistogram& window) {
+  latencies.merge(window);
+  const bool is_slow = window.compute_quantile(0.5) > kMaxMedianLatency;
+  if (is_slow) slow_time += kLatencyWindow;
+  slow_streak = is_slow ? slow_streak + kLatencyWindow : 0s;
+  max_slow_streak = std::max(max_slow_streak, slow_streak);
+}
+
+double CrossingStatistics::compute_ratio(std::uint64_t packet_count) const {
+  return packet_count / std::max<double>(latencies.get_count() + lost_packet_count, 1);
+}
+
 void CrossingStatistics::merge(const CrossingStatistics& other) {
   latencies.merge(other.latencies);
-  max_median_latency = std::max(max_median_latency, other.max_median_latency);
+  slow_time = std::max(slow_time, other.slow_time);
   max_clock_skew = std::max(max_clock_skew, other.max_clock_skew);
-  max_status_delay = std::max(max_status_delay, other.max_status_delay);
+  max_status_age = std::max(max_status_age, other.max_status_age);
   sent_packet_count += other.sent_packet_count;
   sent_byte_count += other.sent_byte_count;
   dropped_bundle_count += other.dropped_bundle_count;
   retransmission_count += other.retransmission_count;
+  lost_packet_count += other.lost_packet_count;
+  late_packet_count += other.late_packet_count;
   cpu_time += other.cpu_time;
 }
 
-std::optional<std::string> CrossingStatistics::find_void_reason() const {
-  if (const Duration delay = std::max(latencies.get_maximum(), max_status_delay);
+std::optional<std::string> CrossingStatistics::find_void_reason(Duration duration,
+                                                                bool has_violations) const {
+  if (const Duration delay = std::max(latencies.get_maximum(), max_status_age);
       delay > kMaxLatency) {
     return fmt::format("a message from another host took {:.1f} s", to_seconds(delay));
   }
@@ -63,13 +79,17 @@ std::optional<std::string> CrossingStatistics::find_void_reason() const {
     return fmt::format("the clock was {:.1f} ms from that of another host",
                        to_milliseconds(max_clock_skew));
   }
-  if (max_median_latency > kMaxMedianLatency) {
-    return fmt::format("for 5 s, half of the packets from other hosts took {:.1f} ms or more",
-                       to_milliseconds(max_median_latency));
+  if (slow_time > kLatencyWindow + kMaxImpairedShare * duration ||
+      (has_violations && max_slow_streak >= kMinHarmfulStreak)) {
+    return fmt::format("for {:.0f} s, half of the packets from other hosts took over {:g} ms",
+                       to_seconds(slow_time), to_milliseconds(kMaxMedianLatency));
   }
-  if (latencies.compute_quantile(kTailQuantile) > kMaxTailLatency) {
-    return fmt::format("over {:.0f}% of the packets from other hosts took over {:g} ms",
-                       100 * (1 - kTailQuantile), to_milliseconds(kMaxTailLatency));
+  if (compute_ratio(lost_packet_count + late_packet_count) > kMaxImpairedShare) {
+    return fmt::format(
+        "{:.1f}% of the packets from other hosts were lost and {:.1f}% took over {:g} ms, most "
+        "from host {}",
+        100 * compute_ratio(lost_packet_count), 100 * compute_ratio(late_packet_count),
+        to_milliseconds(kMaxTailLatency), worst_sender.value_or(0));
   }
   if (dropped_bundle_count > kMaxDroppedShare * sent_packet_count) {
     return fmt::format("the kernel dropped {} bundles for other hosts; raise net.core.rmem_max",

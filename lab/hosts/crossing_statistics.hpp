@@ -6,9 +6,14 @@
 #include <optional>
 #include <string>
 
+#include "lab/hosts/host_list.hpp"
 #include "lab/model/scenario_time.hpp"
 
 namespace synctree::lab {
+
+/// One exchange period of a radio.
+inline constexpr Duration kMaxTailLatency = 62'500us;
+inline constexpr Duration kLatencyWindow = 1s;
 
 /// Counts the times from a packet's egress on its host until this host passes it to its node.
 class LatencyHistogram {
@@ -30,17 +35,28 @@ class LatencyHistogram {
 
 struct CrossingStatistics {
   LatencyHistogram latencies;
-  Duration max_median_latency{};  ///< Of any 5 s.
-  Duration max_clock_skew{};      ///< Against any other host.
-  Duration max_status_delay{};    ///< Shows a stall of a connection that carries no packets.
+  Duration slow_time{};    ///< In windows whose median latency was over the limit.
+  Duration slow_streak{};  ///< Of those, the last consecutive ones.
+  Duration max_slow_streak{};
+  Duration max_clock_skew{};  ///< Against any other host.
+  Duration max_status_age{};  ///< Of the newest status from any host. It shows a partition.
   std::uint64_t sent_packet_count = 0;
   std::uint64_t sent_byte_count = 0;
   std::uint64_t dropped_bundle_count = 0;  ///< By this host's kernel, before the gateway read them.
   std::uint64_t retransmission_count = 0;
+  std::uint64_t lost_packet_count = 0;    ///< On their way to this host.
+  std::uint64_t late_packet_count = 0;    ///< Received after over `kMaxTailLatency`.
+  std::optional<HostIndex> worst_sender;  ///< It sent most of the lost and late packets.
   Duration cpu_time{};
 
+  /// Takes the latencies of one `kLatencyWindow`.
+  void add_window(const LatencyHistogram& window);
   void merge(const CrossingStatistics& other);
-  [[nodiscard]] std::optional<std::string> find_void_reason() const;
+  /// Returns the share of the packets for this host that `packet_count` is.
+  [[nodiscard]] double compute_ratio(std::uint64_t packet_count) const;
+  /// A late packet cannot hide a violation, but it can cause one, so `has_violations` is stricter.
+  [[nodiscard]] std::optional<std::string> find_void_reason(Duration duration,
+                                                            bool has_violations) const;
 };
 
 }  // namespace synctree::lab

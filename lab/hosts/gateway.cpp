@@ -9,17 +9,10 @@ namespace synctree::lab {
 namespace {
 
 constexpr Duration kStatusInterval = 100ms;
-/// For the clock skew and the median latency.
-constexpr Duration kWindowDuration = 5s;
-/// Lets the other direction and the keep-alive run while the nodes flood the gateway.
-constexpr int kMaxBatchCount = 64;
+constexpr Duration kSkewWindow = 5s;
 
 FileDescriptor open_gateway_socket(const SharedState& state) {
-  FileDescriptor socket(check_system_call(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0),
-                                          "cannot create a UDP socket"));
-  check_system_call(::setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &kBundleReceiveBufferSize,
-                                 sizeof kBundleReceiveBufferSize),
-                    "SO_RCVBUF");
+  FileDescriptor socket = create_datagram_socket(AF_INET);
   const sockaddr_in address = make_gateway_address(state.get_run_settings().addresses);
   check_system_call(
       ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
@@ -38,91 +31,78 @@ Gateway::Gateway(SharedState& state, const Checker& checker, std::span<const Hos
       clock_skew_(clock_skew),
       socket_(open_gateway_socket(state)),
       writer_(std::make_unique<BundleWriter>(state, ::sendmmsg)),
-      peers_(host_count),
-      window_end_(kBootDuration) {}
+      peers_(host_count) {}
 
-void Gateway::collect_frames(std::span<Connection> connections) {
-  receive_bundles();
-  for (HostIndex host = 0; host < peers_.size(); ++host) {
-    std::vector<std::uint8_t>& bundle = peers_[host].bundle;
-    if (bundle.empty()) continue;
-    connections[host].queue_frame(FrameType::kPackets, bundle);
-    statistics_.sent_byte_count += bundle.size();
-    bundle.clear();
-  }
+void Gateway::collect_frames(PacketChannel& channel) {
+  reader_.read_datagrams(socket_.get(),
+                         [&](const auto& /*source*/, std::span<const std::uint8_t> bundle) {
+                           while (const auto packet = take_packet(bundle)) {
+                             if (packet->header.destination_node >= node_hosts_.size()) continue;
+                             const HostIndex host = node_hosts_[packet->header.destination_node];
+                             channel.queue_bytes(host, FrameType::kPackets, packet->bytes);
+                             // A host discards packets until it has started.
+                             if (packet->header.egress_time >= kBootDuration)
+                               ++peers_[host].sent_count;
+                             ++statistics_.sent_packet_count;
+                             statistics_.sent_byte_count += packet->bytes.size();
+                           }
+                         });
   const ScenarioTime now = read_true_time(state_);
-  if (now >= window_end_) {
-    window_end_ = now + kWindowDuration;
+  if (now >= skew_window_end_) {
+    skew_window_end_ = now + kSkewWindow;
     for (Peer& peer : peers_) peer.min_delay = std::exchange(peer.next_min_delay, kNever);
-    statistics_.max_median_latency =
-        std::max(statistics_.max_median_latency, window_latencies_.compute_quantile(0.5));
-    statistics_.latencies.merge(std::exchange(window_latencies_, {}));
-    statistics_.retransmission_count = 0;
-    for (const Connection& connection : connections) {
-      statistics_.retransmission_count += connection.count_retransmissions();
-    }
   }
-  if (now >= status_time_) queue_statuses(now, connections);
+  if (now >= latency_window_end_) {
+    latency_window_end_ = now + kLatencyWindow;
+    statistics_.add_window(std::exchange(window_latencies_, {}));
+  }
+  if (now >= status_time_) queue_statuses(now, channel);
 }
 
-void Gateway::receive_bundles() {
-  std::array<iovec, kBatchSize> vectors{};
-  std::array<mmsghdr, kBatchSize> messages{};
-  for (std::size_t index = 0; index < kBatchSize; ++index) {
-    vectors[index] = {buffers_[index].data(), kMaxBundleSize};
-    messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
-  }
-  int count = kBatchSize;
-  for (int batch_count = 0; count == kBatchSize && batch_count < kMaxBatchCount; ++batch_count) {
-    count = ::recvmmsg(socket_.get(), messages.data(), kBatchSize, MSG_DONTWAIT, nullptr);
-    for (int index = 0; index < count; ++index) {
-      std::span<const std::uint8_t> bundle(buffers_[index].data(), messages[index].msg_len);
-      while (const auto packet = take_packet(bundle)) {
-        if (packet->header.destination_node >= node_hosts_.size()) continue;
-        std::vector<std::uint8_t>& output =
-            peers_[node_hosts_[packet->header.destination_node]].bundle;
-        output.insert(output.end(), packet->bytes.begin(), packet->bytes.end());
-        ++statistics_.sent_packet_count;
-      }
-    }
-  }
-}
-
-void Gateway::queue_statuses(ScenarioTime now, std::span<Connection> connections) {
+void Gateway::queue_statuses(ScenarioTime now, PacketChannel& channel) {
   status_time_ = now + kStatusInterval;
   statistics_.cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  statistics_.retransmission_count = channel.get_retransmission_count();
+  Status status{.time = now, .clock_skew = clock_skew_, .progress = checker_.get_progress()};
   for (HostIndex host = 0; host < peers_.size(); ++host) {
-    const Status status{now, clock_skew_, peers_[host].min_delay, checker_.get_progress()};
-    connections[host].queue_frame(FrameType::kStatus, serialize_values(status));
+    if (host == own_index_) continue;
+    status.min_delay = peers_[host].min_delay;
+    status.packet_count = peers_[host].sent_count;
+    channel.queue_bytes(host, FrameType::kStatus, serialize_values(status));
   }
 }
 
 void Gateway::handle_frame(HostIndex host, const Frame& frame) {
   const ScenarioTime now = read_true_time(state_);
-  if (frame.type == FrameType::kPackets) return forward_packets(frame.payload, now);
-  handle_status(peers_[host], deserialize_value<Status>(frame.payload), now);
+  if (frame.type == FrameType::kPackets) {
+    forward_packets(peers_[host], frame.payload, now);
+  } else if (frame.type == FrameType::kStatus && frame.payload.size() == sizeof(Status)) {
+    handle_status(peers_[host], deserialize_value<Status>(frame.payload), now);
+  }
 }
 
 void Gateway::handle_status(Peer& peer, const Status& status, ScenarioTime now) {
+  if (status.time <= peer.status_time) return;
   // Each host follows the fastest, as a Lamport clock does, so true time never steps back.
   const Duration lag = (status.time - status.clock_skew) - (now - clock_skew_);
   if (lag > 0ns) {
     state_.advance_time(lag);
     now += lag;
   }
+  statistics_.max_status_age =
+      std::max(statistics_.max_status_age, now - std::max(peer.status_time, kBootDuration));
   peer.status_time = status.time;
+  peer.lost_count = status.packet_count - std::min(status.packet_count, peer.received_count);
   peer.next_min_delay = std::min(peer.next_min_delay, now - status.time);
   if (peer.min_delay != kNever && status.min_delay != kNever) {
     const Duration skew = std::chrono::abs(peer.min_delay - status.min_delay) / 2;
     statistics_.max_clock_skew = std::max(statistics_.max_clock_skew, skew);
   }
-  statistics_.max_status_delay =
-      std::max(statistics_.max_status_delay, now - std::max(status.time, kBootDuration));
   const std::scoped_lock lock(progress_mutex_);
   peer.progress = status.progress;
 }
 
-void Gateway::forward_packets(std::span<const std::uint8_t> bundle, ScenarioTime now) {
+void Gateway::forward_packets(Peer& peer, std::span<const std::uint8_t> bundle, ScenarioTime now) {
   while (const auto packet = take_packet(bundle)) {
     const PacketHeader& header = packet->header;
     if (std::max(header.source_node, header.destination_node) >= node_hosts_.size() ||
@@ -130,8 +110,10 @@ void Gateway::forward_packets(std::span<const std::uint8_t> bundle, ScenarioTime
       continue;
     }
     writer_->add_packet(socket_.get(), header, packet->get_payload());
-    if (now < kBootDuration) continue;
-    window_latencies_.add_latency(now - std::max(header.egress_time, kBootDuration));
+    if (header.egress_time < kBootDuration) continue;
+    ++peer.received_count;
+    if (now - header.egress_time > kMaxTailLatency) ++peer.late_count;
+    window_latencies_.add_latency(now - header.egress_time);
   }
 }
 
@@ -150,10 +132,18 @@ CheckProgress Gateway::get_progress() const {
 CrossingStatistics Gateway::get_statistics(ScenarioTime end_time) const {
   CrossingStatistics statistics = statistics_;
   statistics.latencies.merge(window_latencies_);
+  std::uint64_t worst_count = 0;
   for (HostIndex host = 0; host < peers_.size(); ++host) {
     if (host == own_index_) continue;
-    const Duration delay = end_time - std::max(peers_[host].status_time, kBootDuration);
-    statistics.max_status_delay = std::max(statistics.max_status_delay, delay);
+    const Peer& peer = peers_[host];
+    const Duration age = end_time - std::max(peer.status_time, kBootDuration);
+    statistics.max_status_age = std::max(statistics.max_status_age, age);
+    statistics.lost_packet_count += peer.lost_count;
+    statistics.late_packet_count += peer.late_count;
+    if (const std::uint64_t count = peer.lost_count + peer.late_count; count > worst_count) {
+      worst_count = count;
+      statistics.worst_sender = host;
+    }
   }
   std::array<std::uint32_t, SK_MEMINFO_VARS> counters{};
   socklen_t size = sizeof counters;

@@ -6,10 +6,9 @@
 #include <mutex>
 
 #include "lab/checker/checker.hpp"
-#include "lab/hosts/connection.hpp"
 #include "lab/hosts/crossing_statistics.hpp"
-#include "lab/hosts/host_list.hpp"
-#include "lab/shared_state/bundle.hpp"
+#include "lab/hosts/packet_channel.hpp"
+#include "lab/shared_state/true_time.hpp"
 
 namespace synctree::lab {
 
@@ -20,9 +19,9 @@ class Gateway {
   Gateway(SharedState& state, const Checker& checker, std::span<const HostIndex> node_hosts,
           std::size_t host_count, HostIndex own_index, Duration clock_skew);
 
-  /// Queues what the nodes have sent, and a periodic status. `connections` is by host index.
-  void collect_frames(std::span<Connection> connections);
-  /// Takes a frame of `kPackets` or `kStatus`.
+  /// Queues what the nodes have sent, and a periodic status.
+  void collect_frames(PacketChannel& channel);
+  /// Takes a frame of the channel. Frames may be lost or reordered.
   void handle_frame(HostIndex host, const Frame& frame);
   /// Passes the packets of those frames to their nodes.
   void deliver_packets() { writer_->send_bundles(socket_.get()); }
@@ -36,7 +35,8 @@ class Gateway {
   struct Status {
     ScenarioTime time{};
     Duration clock_skew{};
-    Duration min_delay = kNever;  ///< `Peer::min_delay` of the receiver.
+    Duration min_delay = kNever;     ///< `Peer::min_delay` of the receiver.
+    std::uint64_t packet_count = 0;  ///< `Peer::sent_count` of the receiver.
     CheckProgress progress;
   };
 
@@ -44,17 +44,17 @@ class Gateway {
     /// The least difference between this host's time at the arrival of a status, and its own time.
     Duration min_delay = kNever;       ///< In the last complete window.
     Duration next_min_delay = kNever;  ///< In the current window.
-    ScenarioTime status_time{};        ///< `Status::time` of the last status.
+    ScenarioTime status_time{};        ///< `Status::time` of the newest status.
     CheckProgress progress;
-    std::vector<std::uint8_t> bundle;  ///< For that host.
+    std::uint64_t sent_count = 0;      ///< Packets for that host, sent after the boot.
+    std::uint64_t received_count = 0;  ///< Such packets from it.
+    std::uint64_t lost_count = 0;      ///< Until the newest status.
+    std::uint64_t late_count = 0;      ///< Received after over `kMaxTailLatency`.
   };
 
-  void receive_bundles();
-  void queue_statuses(ScenarioTime now, std::span<Connection> connections);
+  void queue_statuses(ScenarioTime now, PacketChannel& channel);
   void handle_status(Peer& peer, const Status& status, ScenarioTime now);
-  void forward_packets(std::span<const std::uint8_t> bundle, ScenarioTime now);
-
-  static constexpr std::size_t kBatchSize = 32;
+  void forward_packets(Peer& peer, std::span<const std::uint8_t> bundle, ScenarioTime now);
 
   SharedState& state_;
   const Checker& checker_;
@@ -63,11 +63,12 @@ class Gateway {
   Duration clock_skew_;
   FileDescriptor socket_;
   std::unique_ptr<BundleWriter> writer_;
-  std::vector<std::array<std::uint8_t, kMaxBundleSize>> buffers_{kBatchSize};
+  DatagramReader reader_;
   std::vector<Peer> peers_;
   mutable std::mutex progress_mutex_;
   ScenarioTime status_time_{};
-  ScenarioTime window_end_{};
+  ScenarioTime skew_window_end_ = kBootDuration;
+  ScenarioTime latency_window_end_ = kBootDuration + kLatencyWindow;
   LatencyHistogram window_latencies_;
   CrossingStatistics statistics_;
 };

@@ -49,6 +49,10 @@ HostAddress parse_host(const std::string& text) {
 
 }  // namespace
 
+bool HostAddress::is_equal(const sockaddr_storage& other) const {
+  return std::memcmp(&storage, &other, size) == 0;
+}
+
 std::vector<HostAddress> parse_host_list(const std::string& text) {
   std::vector<std::string> entries;
   boost::split(entries, text, [](char character) { return character == ','; });
@@ -64,7 +68,7 @@ std::vector<HostAddress> parse_host_list(const std::string& text) {
         throw InputError(
             fmt::format("--hosts mixes IPv4 and IPv6: {:?} and {:?}", other.text, host.text));
       }
-      if (std::memcmp(&other.storage, &host.storage, host.size) == 0) {
+      if (host.is_equal(other.storage)) {
         throw InputError(fmt::format("--hosts names {:?} twice", host.text));
       }
     }

@@ -22,6 +22,7 @@ struct HostAddress {
   [[nodiscard]] const sockaddr* get_address() const {
     return reinterpret_cast<const sockaddr*>(&storage);
   }
+  [[nodiscard]] bool is_equal(const sockaddr_storage& other) const;
 };
 
 /// Parses "ADDRESS:PORT,...", where an address is IPv4, IPv6 in brackets or a host name. Throws

@@ -94,24 +94,33 @@ void HostMesh::close_connections(const RunExit& exit) {
 }
 
 void HostMesh::serve_connections(const std::stop_token& stop_token) {
-  MonotonicTime send_time;
   for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
     const std::scoped_lock lock(mutex_);
+    exchange_packets();
     receive_frames();
-    const MonotonicTime now = read_monotonic_time();
-    if (gateway_ != nullptr) gateway_->collect_frames(connections_);
-    if (now >= send_time) send_time = now + send_frames() * kMinTimePerWrite;
+    send_frames();
   }
 }
 
-int HostMesh::send_frames() {
+void HostMesh::exchange_packets() {
+  PacketChannel& channel = channel_.value();
+  channel.receive_frames([this](HostIndex host, const Frame& frame) {
+    if (gateway_ != nullptr) gateway_->handle_frame(host, frame);
+  });
+  if (gateway_ == nullptr) return;
+  gateway_->deliver_packets();
+  gateway_->collect_frames(channel);
+  if (const MonotonicTime now = read_monotonic_time(); now >= send_time_) {
+    send_time_ = now + channel.send_datagrams() * kMinTimePerWrite;
+  }
+}
+
+void HostMesh::send_frames() {
   if (const MonotonicTime now = read_monotonic_time(); now >= keep_alive_time_) {
     keep_alive_time_ = now + kKeepAliveInterval;
     for (Connection& connection : connections_) connection.queue_frame(FrameType::kKeepAlive);
   }
-  int write_count = 0;
-  for (Connection& connection : connections_) write_count += connection.send_bytes() ? 1 : 0;
-  return write_count;
+  for (Connection& connection : connections_) connection.send_bytes();
 }
 
 void HostMesh::receive_frames() {
@@ -136,15 +145,12 @@ void HostMesh::receive_frames() {
       record_loss(host, fmt::format("it was silent for {} s", kSilenceTimeout / 1s));
     }
   }
-  if (gateway_ != nullptr) gateway_->deliver_packets();
 }
 
 void HostMesh::handle_frames(HostIndex host) try {
   Peer& peer = peers_[host];
   while (const std::optional<Frame> frame = connections_[host].take_frame()) {
-    if (frame->type == FrameType::kPackets || frame->type == FrameType::kStatus) {
-      if (gateway_ != nullptr) gateway_->handle_frame(host, *frame);
-    } else if (frame->type == FrameType::kExit) {
+    if (frame->type == FrameType::kExit) {
       peer.exit = deserialize_value<RunExit>(frame->payload);
     } else if (frame->type != FrameType::kKeepAlive) {
       peer.messages.push_back({frame->type, {frame->payload.begin(), frame->payload.end()}});

@@ -37,6 +37,8 @@ class HostMesh {
   HostMesh(std::vector<HostAddress> hosts, HostIndex own_index,
            std::vector<Connection> connections);
 
+  /// With several hosts, call it first. Throws `InputError` if the UDP port is not available.
+  void open_channel() { channel_.emplace(hosts_, own_index_, connections_); }
   /// The thread inherits the caller's signal mask.
   void start_thread();
   /// Without a gateway, packets from other hosts are discarded.
@@ -63,8 +65,8 @@ class HostMesh {
   };
 
   void serve_connections(const std::stop_token& stop_token);
-  /// Returns the number of connections that had bytes to send.
-  int send_frames();
+  void send_frames();
+  void exchange_packets();
   void receive_frames();
   void handle_frames(HostIndex host);
   void record_loss(HostIndex host, std::string_view cause);
@@ -74,8 +76,10 @@ class HostMesh {
   std::mutex mutex_;  ///< Guards the other members.
   std::vector<Connection> connections_;
   std::vector<Peer> peers_;
+  std::optional<PacketChannel> channel_;  ///< Absent with one host.
   Gateway* gateway_ = nullptr;
   MonotonicTime keep_alive_time_;
+  MonotonicTime send_time_;  ///< Of the next datagrams.
   std::jthread thread_;
 };
 

@@ -17,7 +17,8 @@ double compute_stall_s(const Scenario& scenario, const SamplingStatistics& sampl
          std::max<double>(sampling.sample_count, 1);
 }
 
-std::optional<std::string> find_void_reason(const Scenario& scenario, const LabHealth& health) {
+std::optional<std::string> find_void_reason(const Scenario& scenario, const LabHealth& health,
+                                            bool has_violations) {
   const SamplingStatistics& sampling = health.sampling;
   if (sampling.max_lag > kMaxSamplingLag) {
     return fmt::format("the checker's sampling fell {:.1f} s behind", to_seconds(sampling.max_lag));
@@ -34,7 +35,7 @@ std::optional<std::string> find_void_reason(const Scenario& scenario, const LabH
     return "the host's CLOCK_REALTIME, which kernel timestamps use, was stepped";
   }
   if (health.load.overload || !health.crossing) return health.load.overload;
-  return health.crossing->find_void_reason();
+  return health.crossing->find_void_reason(scenario.duration, has_violations);
 }
 
 void add_health(const LabHealth& health, LabHealth& total) {
@@ -76,23 +77,27 @@ std::map<std::string, double> compute_lab_metrics(const Scenario& scenario,
                   {"crossing_bytes_per_s", crossing.sent_byte_count / duration_s},
                   {"dropped_bundle_count", crossing.dropped_bundle_count},
                   {"retransmission_count", crossing.retransmission_count},
+                  {"crossing_lost_ratio", crossing.compute_ratio(crossing.lost_packet_count)},
+                  {"crossing_late_ratio", crossing.compute_ratio(crossing.late_packet_count)},
+                  {"slow_crossing_s", to_seconds(crossing.slow_time)},
                   {"crossing_latency_p50_s", to_seconds(crossing.latencies.compute_quantile(0.5))},
                   {"crossing_latency_p99_s", to_seconds(crossing.latencies.compute_quantile(0.99))},
                   {"max_crossing_latency_s", to_seconds(crossing.latencies.get_maximum())},
                   {"max_clock_skew_s", to_seconds(crossing.max_clock_skew)}});
+  if (crossing.worst_sender) metrics["worst_sender_index"] = *crossing.worst_sender;
   return metrics;
 }
 
 }  // namespace
 
 RunDescription describe_live_run(const Scenario& scenario, std::span<const HostSummary> summaries,
-                                 const std::vector<HostAddress>& hosts) {
+                                 const std::vector<HostAddress>& hosts, bool has_violations) {
   RunDescription run{.mode = "run"};
   LabHealth total;
   for (HostIndex index = 0; index < summaries.size(); ++index) {
     const auto& [health, phases] = summaries[index];
     add_health(health, total);
-    const std::optional<std::string> reason = find_void_reason(scenario, health);
+    const std::optional<std::string> reason = find_void_reason(scenario, health, has_violations);
     run.hosts.push_back({hosts.empty() ? "" : hosts[index].text, reason,
                          compute_lab_metrics(scenario, health), phases});
     if (!reason || run.void_reason) continue;

@@ -39,6 +39,7 @@ struct HostSummary {
 /// `hosts` unless it is empty.
 [[nodiscard]] RunDescription describe_live_run(const Scenario& scenario,
                                                std::span<const HostSummary> summaries,
-                                               const std::vector<HostAddress>& hosts = {});
+                                               const std::vector<HostAddress>& hosts = {},
+                                               bool has_violations = false);
 
 }  // namespace synctree::lab

@@ -82,6 +82,7 @@ class LiveRun {
       node_hosts_ = plan_hosts(scenario_, hosts.capacities);
       mesh_ = std::make_unique<HostMesh>(options_.hosts, options_.host_index,
                                          std::move(hosts.connections));
+      mesh_->open_channel();
       phases_.end_phase("connect");
       return {run_nodes()};
     } catch (const RunEnded& error) {
@@ -94,9 +95,10 @@ class LiveRun {
   }
 
   int run_nodes() {
-    CheckerOptions checker_options{options_.trace_patterns,
-                                   options_.output_directory / "trace.csv"};
-    if (options_.host_index != 0) {
+    const CheckerOptions run_options{options_.trace_patterns,
+                                     options_.output_directory / "trace.csv"};
+    CheckerOptions checker_options = run_options;
+    if (options_.count_hosts() > 1) {
       checker_options.nodes = list_host_nodes(node_hosts_, options_.host_index);
       // Hosts may share the directory, and this name is that of a temporary file.
       checker_options.trace_path += std::to_string(options_.host_index);
@@ -105,7 +107,13 @@ class LiveRun {
     HostSummary summary{
         run_host_nodes({scenario_, options_, node_hosts_, checker, *mesh_, phases_})};
     phases_.end_phase("stop");
-    if (options_.host_index == 0) return judge_run(checker, std::move(summary));
+    if (options_.count_hosts() == 1) return judge_run(checker, std::move(summary));
+    if (options_.host_index == 0) {
+      // This takes seconds in a large run, so it needs the thread that sends keep-alives.
+      Checker run_checker(scenario_, run_options);
+      checker.export_records([&](auto chunk) { run_checker.import_records(chunk); });
+      return judge_run(run_checker, std::move(summary));
+    }
 
     checker.export_records(
         [this](auto chunk) { mesh_->send_message(0, FrameType::kRecords, chunk); });
@@ -130,7 +138,8 @@ class LiveRun {
     const CheckResult result = checker.finish_checks(scenario_.duration);
     phases_.end_phase("check");
     summaries.front().phases = phases_.list_phases();
-    RunDescription description = describe_live_run(scenario_, summaries, options_.hosts);
+    RunDescription description =
+        describe_live_run(scenario_, summaries, options_.hosts, result.has_violations());
     description.node_hosts = node_hosts_;
     return report_result_(description, result);
   }

@@ -44,20 +44,21 @@ TEST(HostPlan, AssignsRelaysThatPreferEachOther) {
 }
 
 TEST(CrossingStatistics, VoidsARunOnlyPastALimit) {
-  CrossingStatistics statistics{.max_median_latency = 19ms, .max_clock_skew = 19ms};
+  CrossingStatistics statistics{.slow_time = 1s, .max_clock_skew = 19ms, .late_packet_count = 19};
   for (int index = 0; index < 1000; ++index)
     statistics.latencies.add_latency(index < 19 ? 900ms : 2ms);
-  EXPECT_EQ(statistics.find_void_reason(), std::nullopt);
+  EXPECT_EQ(statistics.find_void_reason(10s, false), std::nullopt);
   EXPECT_EQ(statistics.latencies.compute_quantile(0.5), 2100us);
 
   statistics.dropped_bundle_count = 1;
-  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("dropped 1 bundles")));
-  for (int index = 0; index < 5; ++index) statistics.latencies.add_latency(70ms);
-  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("over 2% of the packets")));
-  statistics.max_median_latency = 21ms;
-  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("took 21.0 ms or more")));
+  EXPECT_THAT(statistics.find_void_reason(10s, false), Optional(HasSubstr("dropped 1 bundles")));
+  statistics.late_packet_count += 5;
+  EXPECT_THAT(statistics.find_void_reason(10s, false),
+              Optional(HasSubstr("2.4% took over 62.5 ms")));
+  statistics.slow_time = 2s;
+  EXPECT_THAT(statistics.find_void_reason(10s, false), Optional(HasSubstr("took over 20 ms")));
   statistics.latencies.add_latency(1100ms);
-  EXPECT_THAT(statistics.find_void_reason(), Optional(HasSubstr("took 1.1 s")));
+  EXPECT_THAT(statistics.find_void_reason(10s, false), Optional(HasSubstr("took 1.1 s")));
 }
 
 }  // namespace

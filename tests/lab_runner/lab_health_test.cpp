@@ -23,6 +23,31 @@ TEST(LabHealth, BusyDaemonIsNotAnOverloadButBusyRadioHostIs) {
   EXPECT_TRUE(is_overloaded(usage, 5s, true));
 }
 
+CrossingStatistics make_crossing(int slow_window_count) {
+  CrossingStatistics crossing;
+  for (int index = 0; index < 420; ++index) {
+    LatencyHistogram window;
+    window.add_latency(index < slow_window_count ? 25ms : 3ms);
+    crossing.add_window(window);
+  }
+  return crossing;
+}
+
+TEST(LabHealth, SlowCrossingsVoidAFailureSoonerThanAPass) {
+  EXPECT_EQ(make_crossing(4).find_void_reason(420s, true), std::nullopt);
+  EXPECT_THAT(make_crossing(5).find_void_reason(420s, true), Optional(HasSubstr("for 5 s")));
+  EXPECT_EQ(make_crossing(9).find_void_reason(420s, false), std::nullopt);
+  EXPECT_THAT(make_crossing(10).find_void_reason(420s, false), Optional(HasSubstr("for 10 s")));
+}
+
+TEST(LabHealth, LostAndLateCrossingsShareOneLimit) {
+  CrossingStatistics crossing = make_crossing(0);
+  crossing.lost_packet_count = 5;
+  EXPECT_EQ(crossing.find_void_reason(420s, false), std::nullopt);
+  crossing.late_packet_count = 5;
+  EXPECT_THAT(crossing.find_void_reason(420s, false), Optional(HasSubstr("1.2% of the packets")));
+}
+
 TEST(LabHealth, OnlyLongOrContinuousWaitsAreAnOverload) {
   EXPECT_FALSE(is_overloaded({100ms, 3s, 500}, 5s, false));
   EXPECT_TRUE(is_overloaded({100ms, 3s, 20}, 5s, false));

@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import time
 
@@ -130,13 +131,36 @@ def test_stalled_host_voids_the_run(network, tmp_path):
     assert "sampling fell" in stalled_host["void_reason"]
 
 
+def drop_crossing_packets(command_prefix, condition=""):
+    rule = f"ip daddr 127.0.42.0/24 {condition} drop"
+    chain = f"chain rules {{ type filter hook input priority 0; {rule}; }}"
+    run_command(*command_prefix, "nft", f"table ip test {{ {chain}; }}")
+
+
+def test_lost_datagrams_are_sent_again(network, tmp_path):
+    run = MultiHostRun(network, tmp_path, 2, duration_s=12, radio_rate_hz=64)
+    run.command_prefix = network.create_loopback_namespace()
+    drop_crossing_packets(run.command_prefix, "ip protocol udp numgen inc mod 10 0")
+    run.start_hosts().wait_for_exit(0)
+    metrics = run.read_report()["lab"]
+    assert metrics["retransmission_count"] > 100
+    assert metrics["crossing_lost_ratio"] < 0.005
+
+
+def test_lasting_loss_voids_the_run_although_statuses_arrive(network, tmp_path):
+    run = MultiHostRun(network, tmp_path, 2, duration_s=12)
+    run.command_prefix = network.create_loopback_namespace()
+    drop_crossing_packets(run.command_prefix, "udp length > 200")
+    run.start_hosts().wait_for_exit(3)
+    assert "were lost" in run.read_report()["void_reason"]
+
+
 def test_partition_that_outlasts_the_scenario_voids_the_run(network, tmp_path):
     run = MultiHostRun(network, tmp_path, 2, duration_s=8)
     run.command_prefix = network.create_loopback_namespace()
     run.start_hosts().wait_for_start()
     time.sleep(5)
-    chain = "chain rules { type filter hook input priority 0; ip protocol tcp drop; }"
-    run_command(*run.command_prefix, "nft", f"table ip test {{ {chain}; }}")
+    drop_crossing_packets(run.command_prefix)
     time.sleep(4)
     run_command(*run.command_prefix, *"nft delete table ip test".split())
     run.wait_for_exit(3)
@@ -196,7 +220,15 @@ def test_host_listens_only_on_its_entry_and_ignores_strangers(network, tmp_path)
         run.start_host(1)
         run.wait_for_start()
     # The nodes' loopback network has the rest.
-    assert all(address.endswith((":25998", ":25999")) for address in list_listening_addresses(pid))
+    addresses = set(list_listening_addresses(pid)) - {f"{address}:{port}"}
+    assert all(address.endswith((":25998", ":25999")) for address in addresses)
+    # A status from the future would end the run at once, if it were from the entry of a host.
+    with socket.socket(type=socket.SOCK_DGRAM) as stranger:
+        for size in range(100):
+            stranger.sendto(
+                (struct.pack("IIqq", 3, 1, 10**6 + size, 10**12) + bytes(100))[:size],
+                (address, port),
+            )
     run.wait_for_exit(0)
 
 
@@ -217,6 +249,13 @@ def test_bad_host_list_is_bad_input(tmp_path, hosts, index, message):
     options = ("--hosts", hosts, "--host-index", index)
     result = run_lab("run", write_scenario(tmp_path), tmp_path, *options, expected_status=2)
     assert message in result.stderr
+
+
+def test_occupied_udp_port_is_bad_input(network, tmp_path):
+    run = MultiHostRun(network, tmp_path, 2)
+    with socket.socket(type=socket.SOCK_DGRAM) as other_program:
+        other_program.bind(run.endpoints[0])
+        assert "with UDP" in run.start_hosts().wait_for_exit(2)[1]
 
 
 def test_occupied_port_is_bad_input(network, tmp_path):
