@@ -173,6 +173,27 @@ struct NodeRecord {
   }
 };
 
+/// Of vendor radios after the warm-up. One is traceable while it receives a claim of class 6.
+struct VendorTotals {
+  double observed_s = 0;
+  double traceable_s = 0;
+  double usable_s = 0;  ///< Traceable, with an error within `kUsableBoundNs`.
+  std::optional<Extremum> max_abs_error_ns;
+  std::optional<Extremum> max_traceable_error_ns;
+
+  [[nodiscard]] std::optional<double> compute_ratio(double time_s) const {
+    return observed_s > 0 ? std::optional(time_s / observed_s) : std::nullopt;
+  }
+
+  void merge(const VendorTotals& other) {
+    observed_s += other.observed_s;
+    traceable_s += other.traceable_s;
+    usable_s += other.usable_s;
+    update_maximum(max_abs_error_ns, other.max_abs_error_ns);
+    update_maximum(max_traceable_error_ns, other.max_traceable_error_ns);
+  }
+};
+
 /// A metric is absent if no sample contributes to it.
 struct Metrics {
   std::optional<Extremum> max_abs_error_ns;
@@ -202,6 +223,7 @@ struct Metrics {
   std::optional<double> bound_p50_ns;
   std::optional<double> bound_p99_ns;
   std::uint32_t never_locked_radio_count = 0;
+  VendorTotals vendor_radios;
 };
 
 struct CheckResult {

@@ -31,7 +31,7 @@ class Checker::Implementation {
     monitors_.reserve(options.nodes ? options.nodes->size() : scenario.nodes.size());
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       const bool has_series =
-          scenario.nodes[node].role == Role::kRadio && ++radio_count % stride == 0;
+          scenario.nodes[node].is_synctree_radio() && ++radio_count % stride == 0;
       if (options.nodes) {
         monitor_indices_.push_back(monitors_.size());
         if (!std::ranges::binary_search(*options.nodes, node)) continue;
@@ -83,6 +83,11 @@ class Checker::Implementation {
     if (monitor.is_radio) {
       statistics_.local().observe_sample(sample);
       monitor.transmissions.observe_sample(sample);
+    }
+    if (monitor.has_ethernet_ports && !scenario_.nodes[node].is_vendor_radio) {
+      monitor.site.check_claim(sample, elapsed, scenario_.phase_budget_ns, failure_log);
+    } else if (monitor.has_ethernet_ports && sample.time >= scenario_.warmup) {
+      monitor.site.observe_vendor_clock(node, sample, elapsed);
     }
     if (monitor.is_traced && sample.reading) {
       trace_writer_->add_row(
@@ -168,7 +173,8 @@ class Checker::Implementation {
         if (!miss.failure.excused) result.liveness_misses.push_back(miss);
       }
       const NodeHistory& spans = history.get_node(node);
-      if (contains((spans.active & spans.working_path) - spans.locked,
+      if (!scenario_.nodes[node].is_vendor_radio &&
+          contains((spans.active & spans.working_path) - spans.locked,
                    history.get_end_time() - 1ns)) {
         result.final_unlocked_nodes.push_back(node);
       }
@@ -222,6 +228,10 @@ void Checker::observe_exchanges(NodeIndex node, NodeIndex server, std::uint32_t 
 
 void Checker::observe_timeless_answer(NodeIndex node, NodeIndex server) {
   implementation_->get_monitor(node).exchanges.observe_timeless_answer(server);
+}
+
+void Checker::observe_class_claim(NodeIndex node, ScenarioTime end_time) {
+  implementation_->get_monitor(node).site.observe_claim(end_time);
 }
 
 void Checker::observe_sent_packets(NodeIndex node, std::uint64_t count) {

@@ -60,6 +60,10 @@ class Checker {
   /// The same for a packet for which `is_timeless_answer` holds. It must pass on a correction.
   void observe_timeless_answer(NodeIndex node, NodeIndex server);
 
+  /// Reports `ClassClaims::find_end_time` of the frames that `node` has sent, or of those that it
+  /// has received if it is a vendor radio.
+  void observe_class_claim(NodeIndex node, ScenarioTime end_time);
+
   /// Reports that `node` has sent `count` more messages after the warm-up.
   void observe_sent_packets(NodeIndex node, std::uint64_t count);
 

@@ -115,6 +115,7 @@ SpanSet Excuses::get_excused_spans(Promise promise) const {
   switch (promise) {
     case Promise::kLoop:
     case Promise::kEarlyService:
+    case Promise::kAnnouncedClass:
       return {};
     case Promise::kBound:
     case Promise::kFrequency:

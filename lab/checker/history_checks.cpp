@@ -204,7 +204,7 @@ void HistoryChecks::check_standby_traceability(std::vector<Failure>& failures) c
 }
 
 void HistoryChecks::check_early_service(std::vector<Failure>& failures) const {
-  if (scenario_.nodes[node_].role != Role::kRelay) return;
+  if (!scenario_.nodes[node_].serves_after_lock()) return;
   for (const ProcessRun& run : history_.runs) {
     if (!run.first_service) continue;
     if (*run.first_service + kServiceTolerance >= run.first_lock.value_or(kNever)) continue;

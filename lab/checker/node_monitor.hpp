@@ -5,6 +5,7 @@
 #include "lab/checker/error_monitor.hpp"
 #include "lab/checker/exchange_monitor.hpp"
 #include "lab/checker/failover_monitor.hpp"
+#include "lab/checker/site_monitor.hpp"
 #include "lab/checker/startup_metrics.hpp"
 
 namespace synctree::lab {
@@ -13,7 +14,8 @@ namespace synctree::lab {
 struct alignas(64) NodeMonitor {
   NodeMonitor(const Scenario& scenario, NodeIndex index)
       : node(index),
-        is_radio(scenario.nodes[node].role == Role::kRadio),
+        is_radio(scenario.nodes[node].is_synctree_radio()),
+        has_ethernet_ports(scenario.nodes[node].has_ethernet_ports()),
         clock(scenario, node),
         exchanges(scenario, node),
         errors(node),
@@ -23,11 +25,12 @@ struct alignas(64) NodeMonitor {
   /// other members do not reach the first host of a run on several hosts.
   void transfer_members(auto& archive) {
     archive.transfer_values(active_exchange_count, sent_packet_count, transmissions, clock,
-                            exchanges, errors, failovers);
+                            exchanges, errors, failovers, site);
   }
 
   NodeIndex node;
-  bool is_radio;
+  bool is_radio;  ///< False for a vendor radio.
+  bool has_ethernet_ports;
   bool is_traced = false;
   std::uint64_t active_exchange_count = 0;  ///< After the warm-up.
   std::uint64_t sent_packet_count = 0;      ///< After the warm-up.
@@ -36,6 +39,7 @@ struct alignas(64) NodeMonitor {
   ExchangeMonitor exchanges;
   ErrorMonitor errors;
   FailoverMonitor failovers;
+  SiteMonitor site;
 };
 
 }  // namespace synctree::lab

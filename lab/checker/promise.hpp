@@ -22,12 +22,13 @@ enum class Promise : std::uint8_t {
   kEarlyService,
   kRecovery,
   kFrequency,
+  kAnnouncedClass,
 };
 
 /// The keys in report.json, in the order of `Promise`.
 inline constexpr std::array kPromiseNames{
-    "monotonic",    "slew",   "bound",         "accuracy", "loop",     "traceability",
-    "availability", "relock", "early_service", "recovery", "frequency"};
+    "monotonic",    "slew",   "bound",         "accuracy", "loop",      "traceability",
+    "availability", "relock", "early_service", "recovery", "frequency", "announced_class"};
 inline constexpr std::size_t kPromiseCount = kPromiseNames.size();
 
 [[nodiscard]] constexpr std::size_t to_index(Promise promise) {

@@ -45,7 +45,7 @@ std::optional<Extremum> find_slowest_start(
   const Scenario& scenario = history.get_scenario();
   std::optional<Extremum> slowest;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
-    if (scenario.nodes[node].role != Role::kRadio) continue;
+    if (!scenario.nodes[node].is_synctree_radio()) continue;
     const ScenarioTime power_on_time = find_last_power_on(history, node);
     const std::vector<ScenarioTime> times = list_times(node);
     const auto time = std::ranges::lower_bound(times, power_on_time);

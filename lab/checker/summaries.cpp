@@ -39,7 +39,7 @@ std::optional<Extremum> find_last_first_lock(const NetworkHistory& history) {
   std::optional<Extremum> last;
   const Scenario& scenario = history.get_scenario();
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
-    if (scenario.nodes[node].role != Role::kRadio) continue;
+    if (!scenario.nodes[node].is_synctree_radio()) continue;
     const SpanSet& locked = history.get_node(node).locked;
     if (locked.empty()) return std::nullopt;
     const ScenarioTime time = locked.begin()->lower();
@@ -148,6 +148,7 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
   for (NodeIndex node = 0; node < monitors.size(); ++node) {
     const NodeMonitor& monitor = monitors[node];
     sent_packet_count += monitor.sent_packet_count;
+    metrics.vendor_radios.merge(monitor.site.get_vendor_totals());
     const Extremum parent_changes = count_parent_changes(history, node);
     update_maximum(metrics.max_parent_changes, parent_changes);
     if (scenario.nodes[node].role == Role::kRelay) {
@@ -293,6 +294,7 @@ TreeSnapshot capture_tree(const NetworkHistory& history, ScenarioTime time) {
   TreeSnapshot tree{.time = time};
   std::vector<std::uint32_t> radio_counts(scenario.nodes.size());
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (scenario.nodes[node].is_vendor_radio) continue;
     const NodeHistory& node_history = history.get_node(node);
     const PublishedStatus& status = node_history.status_log->find_status(time - 1ns);
     if (scenario.nodes[node].role == Role::kRadio) {

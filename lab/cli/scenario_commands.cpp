@@ -91,6 +91,7 @@ int execute_run(const ScenarioArguments& arguments, const RunArguments& run_argu
   Scenario scenario = load_requested_scenario(arguments);
   if (const auto& path = run_arguments.peer_file_path)
     options.peers = load_peer_plan(*path, scenario);
+  add_vendor_peers(scenario, options.peers);
   for (const auto& [node, peer] : options.peers) scenario.nodes[node].lock_required = false;
   check_live_limits(scenario, options.count_hosts());
   // Hosts may share the directory, and a late one must not remove the first host's report.

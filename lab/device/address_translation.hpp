@@ -46,4 +46,16 @@ namespace synctree::lab {
   return 1'000'000 + static_cast<int>(node);
 }
 
+[[nodiscard]] constexpr int to_link_interface_index(NodeIndex peer) {
+  return to_interface_index(kMaxNodeCount + peer);
+}
+
+/// Returns the EUI-48 address from which IEEE 1588-2008 derives the node's clock identity.
+[[nodiscard]] constexpr std::array<std::uint8_t, 6> to_mac_address(NodeIndex node) {
+  std::array<std::uint8_t, 6> address{};
+  std::ranges::transform(std::array{56, 48, 40, 16, 8, 0}, address.begin(),
+                         [node](int shift) { return to_clock_identity(node) >> shift; });
+  return address;
+}
+
 }  // namespace synctree::lab

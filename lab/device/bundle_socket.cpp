@@ -72,14 +72,18 @@ void BundleSocket::receive_packets(ScenarioTime now) {
 }
 
 void BundleSocket::store_packet(const BundledPacket& packet, ScenarioTime receive_time) {
-  const InboxKey key{packet.header.destination_node, packet.header.destination_port};
-  const auto entry = std::ranges::lower_bound(inboxes_, key, {}, &InboxEntry::key);
-  if (entry == inboxes_.end() || entry->key != key) return;
-  PacketInbox& inbox = *entry->inbox;
-  if (inbox.size() >= kMaxInboxSize) return;
-  const auto* time_bytes = reinterpret_cast<const std::uint8_t*>(&receive_time);
-  inbox.insert(inbox.end(), time_bytes, time_bytes + sizeof receive_time);
-  inbox.insert(inbox.end(), packet.bytes.begin(), packet.bytes.end());
+  const PacketHeader& header = packet.header;
+  const bool is_frame = header.destination_port == htons(kFramePort);
+  const InboxKey key{is_frame ? header.source_node : header.destination_node,
+                     header.destination_port};
+  for (auto entry = std::ranges::lower_bound(inboxes_, key, {}, &InboxEntry::key);
+       entry != inboxes_.end() && entry->key == key; ++entry) {
+    PacketInbox& inbox = *entry->inbox;
+    if (inbox.size() >= kMaxInboxSize) continue;
+    const auto* time_bytes = reinterpret_cast<const std::uint8_t*>(&receive_time);
+    inbox.insert(inbox.end(), time_bytes, time_bytes + sizeof receive_time);
+    inbox.insert(inbox.end(), packet.bytes.begin(), packet.bytes.end());
+  }
 }
 
 }  // namespace synctree::lab

@@ -1,4 +1,5 @@
-// The one UDP socket through which all radios of a radio host send and receive.
+// The one UDP socket through which all radios of a radio host, or all packet sockets of a
+// process, send and receive.
 #pragma once
 
 #include <vector>
@@ -19,7 +20,8 @@ class BundleSocket {
   [[nodiscard]] int open_socket(NodeIndex primary_node);
   [[nodiscard]] int get_descriptor() const { return descriptor_; }
 
-  /// `inbox` receives the packets for `port` of `node` until `remove_inbox`.
+  /// `inbox` receives the packets for `port` of `node` until `remove_inbox`. With `kFramePort`, it
+  /// receives the frames from `node`.
   void add_inbox(NodeIndex node, in_port_t port, PacketInbox& inbox);
   void remove_inbox(const PacketInbox& inbox);
 

@@ -49,12 +49,12 @@ struct PhcDescriptor {
   SimulatedNode& node;
 };
 
-/// Every IPv4 UDP socket.
+/// Every IPv4 UDP socket and packet socket.
 extern DescriptorTable<SimulatedSocket> socket_table;
 /// Every open /dev/ptpN.
 extern DescriptorTable<PhcDescriptor> phc_table;
 
-/// Returns the socket `descriptor` if it is bound to a node's address, and otherwise null.
+/// Returns the socket `descriptor` if it is bound to a node, and otherwise null.
 [[nodiscard]] SimulatedSocket* find_bound_socket(int descriptor);
 
 }  // namespace synctree::lab

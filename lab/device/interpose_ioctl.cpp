@@ -59,6 +59,11 @@ int handle_ethtool_request(NodeIndex node, void* argument) {
   return 0;
 }
 
+int get_interface_index(const char* name, NodeIndex owner) {
+  const auto peer = parse_node_name(kLinkInterfacePrefix, {name, ::strnlen(name, IFNAMSIZ)});
+  return peer ? to_link_interface_index(*peer) : to_interface_index(owner);
+}
+
 int handle_interface_request(const SimulatedNode& owner, unsigned long request, ifreq& argument) {
   const NodeIndex node = owner.index;
   switch (request) {
@@ -72,21 +77,16 @@ int handle_interface_request(const SimulatedNode& owner, unsigned long request, 
       return 0;
     }
     case SIOCGIFINDEX:
-      argument.ifr_ifindex = to_interface_index(node);
+      argument.ifr_ifindex = get_interface_index(argument.ifr_name, node);
       return 0;
     case SIOCGIFFLAGS:
       argument.ifr_flags =
           owner.clocks.has_carrier(get_device().read_true_time()) ? IFF_UP | IFF_RUNNING : IFF_UP;
       return 0;
-    default: {
-      // The EUI-48 address from which IEEE 1588-2008 derives the node's clock identity.
+    default:
       argument.ifr_hwaddr = {ARPHRD_ETHER};
-      char* octet = argument.ifr_hwaddr.sa_data;
-      for (const int shift : {56, 48, 40, 16, 8, 0}) {
-        *octet++ = static_cast<char>(to_clock_identity(node) >> shift);
-      }
+      std::ranges::copy(to_mac_address(node), argument.ifr_hwaddr.sa_data);
       return 0;
-    }
   }
 }
 
@@ -125,7 +125,8 @@ SYNCTREE_INTERPOSE int ioctl(int descriptor, unsigned long request, ...) noexcep
 
 SYNCTREE_INTERPOSE unsigned if_nametoindex(const char* name) noexcept {
   const SimulatedNode* node = find_interface(name);
-  return node != nullptr ? to_interface_index(node->index) : SYNCTREE_HOST(if_nametoindex)(name);
+  return node != nullptr ? get_interface_index(name, node->index)
+                         : SYNCTREE_HOST(if_nametoindex)(name);
 }
 
 }  // namespace synctree::lab

@@ -1,4 +1,5 @@
-// Replaces the socket calls. An IPv4 UDP socket is simulated once it has a node's address.
+// Replaces the socket calls. An IPv4 UDP socket is simulated once it has a node's address, and a
+// packet socket always.
 #include <fcntl.h>
 #include <sys/socket.h>
 
@@ -21,6 +22,10 @@ bool is_node_address(const sockaddr_in& address) {
 SimulatedSocket* find_sending_socket(int descriptor, const void* destination, socklen_t size) {
   SimulatedSocket* socket = socket_table.find_entry(descriptor);
   if (socket == nullptr || socket->is_bound()) return socket;
+  if (socket->is_packet_socket()) {
+    return socket->bind_to_interface(destination, size, /*sets_protocol=*/false) == 0 ? socket
+                                                                                      : nullptr;
+  }
   const std::optional<sockaddr_in> address = read_ipv4_address(destination, size);
   SimulatedNode* node = get_device().get_primary_node();
   if (!address || !is_node_address(*address) || node == nullptr) return nullptr;
@@ -36,7 +41,7 @@ bool is_timestamp_option(int level, int name) {
 /// Emulates SO_BINDTODEVICE.
 int bind_to_interface(SimulatedSocket& socket, std::string_view interface_name) {
   const std::optional<NodeIndex> peer = parse_node_name(kLinkInterfacePrefix, interface_name);
-  if (!peer) return 0;
+  if (!peer || socket.is_packet_socket()) return 0;
   if (*peer >= get_device().get_state().get_node_count()) return fail_with_errno(ENODEV);
   return socket.bind_to_link(*peer);
 }
@@ -69,8 +74,16 @@ int wait_and_receive(int descriptor, SimulatedSocket& socket, std::span<mmsghdr>
 }  // namespace
 
 SYNCTREE_INTERPOSE int socket(int domain, int type, int protocol) noexcept {
+  const int flags = type & (SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (domain == AF_PACKET) {
+    // A real packet socket needs a capability, and would see the host's interfaces.
+    const int descriptor = SYNCTREE_HOST(socket)(AF_INET, SOCK_DGRAM | flags, 0);
+    if (descriptor < 0) return descriptor;
+    return socket_table.add_entry(
+        descriptor, std::make_unique<SimulatedSocket>(descriptor, type & ~flags, protocol));
+  }
   const int descriptor = SYNCTREE_HOST(socket)(domain, type, protocol);
-  const bool is_udp = domain == AF_INET && (type & ~(SOCK_NONBLOCK | SOCK_CLOEXEC)) == SOCK_DGRAM;
+  const bool is_udp = domain == AF_INET && (type & ~flags) == SOCK_DGRAM;
   if (descriptor < 0 || !is_udp) return descriptor;
   return socket_table.add_entry(descriptor, std::make_unique<SimulatedSocket>(descriptor));
 }
@@ -84,6 +97,13 @@ SYNCTREE_INTERPOSE int setsockopt(int descriptor, int level, int name, const voi
     const auto* interface_name = static_cast<const char*>(value);
     return bind_to_interface(*socket, {interface_name, ::strnlen(interface_name, size)});
   }
+  if (socket != nullptr && socket->is_packet_socket()) {
+    // Links are point to point and return no outgoing frame, so these options have no effect.
+    if (level == SOL_PACKET) return 0;
+    if (level == SOL_SOCKET && name == SO_ATTACH_FILTER && size == sizeof(sock_fprog)) {
+      return socket->attach_filter(*static_cast<const sock_fprog*>(value));
+    }
+  }
   if (socket != nullptr && socket->set_option(level, name, integer_value)) return 0;
   // On any other socket, kernel timestamps would reveal the host's clock.
   if (is_timestamp_option(level, name)) return fail_with_errno(ENOPROTOOPT);
@@ -92,6 +112,8 @@ SYNCTREE_INTERPOSE int setsockopt(int descriptor, int level, int name, const voi
 
 SYNCTREE_INTERPOSE int bind(int descriptor, const sockaddr* address, socklen_t size) noexcept {
   SimulatedSocket* socket = socket_table.find_entry(descriptor);
+  if (socket != nullptr && socket->is_packet_socket())
+    return socket->bind_to_interface(address, size, /*sets_protocol=*/true);
   const std::optional<sockaddr_in> local = read_ipv4_address(address, size);
   const bool is_wildcard = local && local->sin_addr.s_addr == INADDR_ANY;
   if (socket == nullptr || !local || !(is_wildcard || is_node_address(*local))) {

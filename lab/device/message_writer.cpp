@@ -5,20 +5,11 @@
 
 namespace synctree::lab {
 
-void copy_address(const sockaddr_in& address, void* buffer, socklen_t& size) {
-  std::memcpy(buffer, &address, std::min<std::size_t>(size, sizeof address));
-  size = sizeof address;
-}
-
 MessageWriter::MessageWriter(msghdr& message)
     : message_(message),
       control_capacity_(message.msg_control != nullptr ? message.msg_controllen : 0) {
   message_.msg_controllen = 0;
   message_.msg_flags = 0;
-}
-
-void MessageWriter::write_address(const sockaddr_in& address) {
-  if (message_.msg_name != nullptr) copy_address(address, message_.msg_name, message_.msg_namelen);
 }
 
 std::size_t MessageWriter::write_payload(std::span<const std::uint8_t> payload) {

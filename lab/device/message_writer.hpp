@@ -4,19 +4,27 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 namespace synctree::lab {
 
 /// Copies as much of `address` as fits into `buffer`, and sets `size` to its full size.
-void copy_address(const sockaddr_in& address, void* buffer, socklen_t& size);
+void copy_address(const auto& address, void* buffer, socklen_t& size) {
+  std::memcpy(buffer, &address, std::min<std::size_t>(size, sizeof address));
+  size = sizeof address;
+}
 
 class MessageWriter {
  public:
   explicit MessageWriter(msghdr& message);
 
-  void write_address(const sockaddr_in& address);
+  void write_address(const auto& address) {
+    if (message_.msg_name != nullptr)
+      copy_address(address, message_.msg_name, message_.msg_namelen);
+  }
   /// Returns the number of bytes that fit, and sets MSG_TRUNC if that is not all.
   std::size_t write_payload(std::span<const std::uint8_t> payload);
 

@@ -102,14 +102,27 @@ TimestampOutcome NodePort::request_transmit_timestamp(ScenarioTime egress_time,
   return {.has_slot = true, .ready_time = ready_time};
 }
 
-void NodePort::record_sent_packet(const Datagram& datagram) {
-  const std::span<const std::uint8_t> payload = datagram.get_payload();
+void NodePort::record_sent_packet(NodeIndex peer, std::span<const std::uint8_t> payload) {
   ++counters_.sent_count;
   if (is_reply(payload)) ++counters_.reply_count;
   ScenarioTime unset = kNever;
   if (counters_.first_service_time.load() == unset && is_service_packet(payload) &&
-      service_detector_.is_service(find_link(to_node_index(datagram.address)).value(), payload)) {
+      service_detector_.is_service(find_link(peer).value(), payload)) {
     counters_.first_service_time.compare_exchange_strong(unset, get_device().read_true_time());
+  }
+}
+
+void NodePort::record_sent_frame(NodeIndex peer, ScenarioTime time,
+                                 std::span<const std::uint8_t> message) {
+  if (sent_claims_.observe_message(peer, time, message)) {
+    counters_.sent_claim_end_time = sent_claims_.find_end_time();
+  }
+}
+
+void NodePort::record_delivered_frame(std::uint32_t link_index, ScenarioTime time,
+                                      std::span<const std::uint8_t> message) {
+  if (received_claims_.observe_message(link_index, time, message)) {
+    counters_.received_claim_end_time = received_claims_.find_end_time();
   }
 }
 

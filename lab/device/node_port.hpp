@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "lab/checker/class_claims.hpp"
 #include "lab/checker/service_detector.hpp"
 #include "lab/device/host_socket.hpp"
 #include "lab/shared_state/shared_state.hpp"
@@ -34,7 +35,11 @@ class NodePort {
   [[nodiscard]] TimestampOutcome request_transmit_timestamp(ScenarioTime egress_time,
                                                             std::span<const std::uint8_t> payload);
 
-  void record_sent_packet(const Datagram& datagram);
+  void record_sent_packet(NodeIndex peer, std::span<const std::uint8_t> payload);
+  // For the `message` in an Ethernet frame, call these in addition.
+  void record_sent_frame(NodeIndex peer, ScenarioTime time, std::span<const std::uint8_t> message);
+  void record_delivered_frame(std::uint32_t link_index, ScenarioTime time,
+                              std::span<const std::uint8_t> message);
   /// `host_delay` is the receive time in the host's kernel minus the modelled arrival time.
   void record_received_packet(Duration host_delay);
   void record_delivered_packet(std::uint32_t link_index, std::span<const std::uint8_t> payload);
@@ -60,6 +65,8 @@ class NodePort {
   std::vector<ScenarioTime> slot_release_times_;
   std::uint64_t packet_count_ = 0;
   ServiceDetector service_detector_;  ///< By link index.
+  ClassClaims sent_claims_;
+  ClassClaims received_claims_;
 };
 
 }  // namespace synctree::lab

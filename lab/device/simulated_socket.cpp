@@ -82,7 +82,10 @@ int SimulatedSocket::join_bundle_socket(NodeIndex node) {
   }
   // Allocated now, the inbox is in the radio's own arena. It holds three replies.
   inbox_.reserve(1280);
-  bundle_socket_.load()->add_inbox(node, local_address_.sin_port, inbox_);
+  // A packet socket without a protocol only sends.
+  if (!ethernet_ || ethernet_->protocol != 0)
+    bundle_socket_.load()->add_inbox(ethernet_ ? link_peer_.value() : node, local_address_.sin_port,
+                                     inbox_);
   uses_bundle_socket_ = true;
   return 0;
 }

@@ -1,6 +1,8 @@
-// A UDP socket on a node's simulated network interface.
+// A UDP socket or packet socket on a node's simulated network interface.
 #pragma once
 
+#include <linux/filter.h>
+#include <linux/if_ether.h>
 #include <sys/socket.h>
 
 #include <mutex>
@@ -22,6 +24,8 @@ struct SocketReadiness {
 class SimulatedSocket {
  public:
   explicit SimulatedSocket(int descriptor) : descriptor_(descriptor) {}
+  /// Creates a packet socket, with the arguments of socket(2).
+  SimulatedSocket(int descriptor, int type, std::uint16_t protocol);
   SimulatedSocket(const SimulatedSocket&) = delete;
   SimulatedSocket& operator=(const SimulatedSocket&) = delete;
   ~SimulatedSocket();
@@ -39,6 +43,11 @@ class SimulatedSocket {
   /// Restricts the socket to packets from `peer`. Valid before and after `bind_to_node`.
   int bind_to_link(NodeIndex peer);
   [[nodiscard]] bool is_bound() const { return node_ != nullptr; }
+
+  [[nodiscard]] bool is_packet_socket() const { return ethernet_ != nullptr; }
+  // These two require a packet socket. `address` is a `sockaddr_ll` of the interface of a link.
+  int bind_to_interface(const void* address, socklen_t size, bool sets_protocol);
+  int attach_filter(const sock_fprog& program);
 
   // The remaining methods require a bound socket.
   [[nodiscard]] sockaddr_in get_local_address() const { return local_address_; }
@@ -73,7 +82,27 @@ class SimulatedSocket {
     std::vector<std::uint8_t> frame;  ///< Empty with SOF_TIMESTAMPING_OPT_TSONLY.
   };
 
+  struct EthernetOptions {
+    std::size_t hidden_header_size;  ///< The program does not see this prefix of a frame.
+    std::uint16_t protocol;          ///< In network byte order.
+    std::vector<sock_filter> filter;
+  };
+
   [[nodiscard]] int join_bundle_socket(NodeIndex node);
+  /// Returns the PTP message in a payload or frame of this socket.
+  template <typename Byte>
+  [[nodiscard]] std::span<Byte> get_message(std::span<Byte> packet) const {
+    return packet.subspan(ethernet_ ? ETH_HLEN : 0);
+  }
+
+  int send_frames(std::span<mmsghdr> messages);
+  int send_frame(mmsghdr& message);
+  [[nodiscard]] bool accepts_frame(std::span<const std::uint8_t> frame) const;
+  void write_link_address(MessageWriter& writer, std::span<const std::uint8_t> frame) const;
+
+  /// Returns false if `datagram` would exceed `kMaxPayloadSize`.
+  [[nodiscard]] static bool append_payload(const msghdr& message, Datagram& datagram);
+  [[nodiscard]] unsigned select_timestamping_flags(msghdr& message) const;
 
   [[nodiscard]] std::optional<sockaddr_in> find_destination(const msghdr& message) const;
   void send_batch(std::span<Datagram> datagrams);
@@ -98,10 +127,12 @@ class SimulatedSocket {
 
   /// Also guards the ports, which several sockets share.
   static inline std::mutex mutex_;
-  /// Never destroyed, because exit handlers close sockets. Null except in a radio host.
+  /// Never destroyed, because exit handlers close sockets. Null except in a radio host, and in a
+  /// process with a packet socket.
   static inline std::atomic<BundleSocket*> bundle_socket_ = nullptr;
   int descriptor_;
   bool uses_bundle_socket_ = false;
+  std::unique_ptr<EthernetOptions> ethernet_;  ///< Null for a UDP socket.
   PacketInbox inbox_;
   ScenarioTime bind_time_{};
   unsigned timestamping_flags_ = 0;

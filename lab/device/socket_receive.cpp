@@ -2,6 +2,7 @@
 #include <ctime>
 // <linux/errqueue.h> needs timespec from <ctime>.
 #include <linux/errqueue.h>
+#include <linux/if_packet.h>
 #include <linux/net_tstamp.h>
 
 #include "lab/device/address_translation.hpp"
@@ -97,14 +98,14 @@ void SimulatedSocket::hold_bundled_packet(const BundledPacket& packet, ScenarioT
 void SimulatedSocket::hold_packet(const sockaddr_in& source, ScenarioTime egress_time,
                                   ScenarioTime earliest_time,
                                   std::span<const std::uint8_t> payload) {
-  if (payload.empty() || packets_.is_full()) return;
+  if (payload.empty() || packets_.is_full() || (ethernet_ && !accepts_frame(payload))) return;
   const std::optional<std::uint32_t> link_index = node_->port.find_link(to_node_index(source));
   if (!link_index) return;
   if (connected_peer_ && (connected_peer_->sin_addr.s_addr != source.sin_addr.s_addr ||
                           connected_peer_->sin_port != source.sin_port)) {
     return;
   }
-  const Transit transit = node_->port.draw_transit(*link_index, egress_time, payload);
+  const Transit transit = node_->port.draw_transit(*link_index, egress_time, get_message(payload));
   for (std::uint32_t copy_index = 0; copy_index < transit.copy_count; ++copy_index) {
     const ScenarioTime modelled_time = egress_time + transit.delays[copy_index];
     node_->port.record_received_packet(earliest_time - modelled_time);
@@ -117,7 +118,7 @@ void SimulatedSocket::hold_packet(const sockaddr_in& source, ScenarioTime egress
       free_payloads_.pop_back();
     }
     packet.payload.assign(payload.begin(), payload.end());
-    correct_event_message({packet.payload.data(), packet.payload.size()},
+    correct_event_message(get_message(std::span(packet.payload)),
                           transit.corrections_ns[copy_index]);
     packets_.push_item(std::move(packet));
   }
@@ -126,9 +127,11 @@ void SimulatedSocket::hold_packet(const sockaddr_in& source, ScenarioTime egress
 void SimulatedSocket::deliver_packet(mmsghdr& message, int flags) {
   const HeldPacket& packet = packets_.get_next_item();
   MessageWriter writer(message.msg_hdr);
-  writer.write_address(packet.source);
-  const std::size_t copied_size = writer.write_payload(packet.payload);
-  message.msg_len = (flags & MSG_TRUNC) != 0 ? packet.payload.size() : copied_size;
+  ethernet_ ? write_link_address(writer, packet.payload) : writer.write_address(packet.source);
+  const auto payload =
+      std::span(packet.payload).subspan(ethernet_ ? ethernet_->hidden_header_size : 0);
+  const std::size_t copied_size = writer.write_payload(payload);
+  message.msg_len = (flags & MSG_TRUNC) != 0 ? payload.size() : copied_size;
 
   if (receive_timestamp_option_ != 0) {
     const Duration timestamp = node_->clocks.stamp_packet(ClockKind::kSystem, packet.ready_time);
@@ -143,7 +146,10 @@ void SimulatedSocket::deliver_packet(mmsghdr& message, int flags) {
   write_packet_info(writer);
 
   if ((flags & MSG_PEEK) != 0) return;
-  if (!packet.is_duplicate) node_->port.record_delivered_packet(packet.link_index, packet.payload);
+  const std::span ptp_message = get_message(std::span(packet.payload));
+  if (!packet.is_duplicate) node_->port.record_delivered_packet(packet.link_index, ptp_message);
+  if (ethernet_)
+    node_->port.record_delivered_frame(packet.link_index, packet.ready_time, ptp_message);
   free_payloads_.push_back(packets_.pop_item().payload);
 }
 
@@ -162,7 +168,11 @@ void SimulatedSocket::deliver_timestamp(mmsghdr& message) {
   } report;
   report.error.ee_data = timestamp.packet_id;
   if (has_timestamping(SOF_TIMESTAMPING_OPT_CMSG)) write_packet_info(writer);
-  writer.append_control(SOL_IP, IP_RECVERR, report);
+  if (ethernet_) {
+    writer.append_control(SOL_PACKET, PACKET_TX_TIMESTAMP, report.error);
+  } else {
+    writer.append_control(SOL_IP, IP_RECVERR, report);
+  }
   timestamps_.pop_item();
 }
 

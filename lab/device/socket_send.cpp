@@ -18,18 +18,6 @@ namespace {
 /// the system call, so a batch ends before the time in the kernel could exceed a link's floor.
 constexpr Duration kKernelTimePerDatagram = 8us;
 
-/// Returns false if the payload of `message` exceeds `kMaxPayloadSize`.
-bool gather_payload(const msghdr& message, Datagram& datagram) {
-  datagram.size = 0;
-  for (const iovec& buffer : std::span(message.msg_iov, message.msg_iovlen)) {
-    if (buffer.iov_len > kMaxPayloadSize - datagram.size) return false;
-    std::copy_n(static_cast<const std::uint8_t*>(buffer.iov_base), buffer.iov_len,
-                &datagram.bytes[datagram.size]);
-    datagram.size += buffer.iov_len;
-  }
-  return true;
-}
-
 template <typename Value>
 std::optional<Value> find_control_value(msghdr& message, int level, int type) {
   for (cmsghdr* control = CMSG_FIRSTHDR(&message); control != nullptr;
@@ -68,8 +56,24 @@ std::vector<std::uint8_t> build_frame(const sockaddr_in& source, const sockaddr_
 
 }  // namespace
 
+bool SimulatedSocket::append_payload(const msghdr& message, Datagram& datagram) {
+  for (const iovec& buffer : std::span(message.msg_iov, message.msg_iovlen)) {
+    if (buffer.iov_len > kMaxPayloadSize - datagram.size) return false;
+    std::copy_n(static_cast<const std::uint8_t*>(buffer.iov_base), buffer.iov_len,
+                &datagram.bytes[datagram.size]);
+    datagram.size += buffer.iov_len;
+  }
+  return true;
+}
+
+unsigned SimulatedSocket::select_timestamping_flags(msghdr& message) const {
+  return find_control_value<unsigned>(message, SOL_SOCKET, SO_TIMESTAMPING)
+      .value_or(timestamping_flags_);
+}
+
 int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
   const std::scoped_lock lock(mutex_);
+  if (ethernet_) return send_frames(messages);
   // The process has one writer, and this socket must not send the bundles of another.
   if (!uses_bundle_socket_ && bundle_socket_ != nullptr) bundle_socket_.load()->send_packets();
   const std::span<Datagram> buffers = get_datagram_buffers();
@@ -103,14 +107,13 @@ int SimulatedSocket::send_messages(std::span<mmsghdr> messages) {
     }
 
     Datagram& datagram = buffers[batch_size];
-    if (!gather_payload(message.msg_hdr, datagram)) {
+    datagram.size = 0;
+    if (!append_payload(message.msg_hdr, datagram)) {
       error_number = EMSGSIZE;
       break;
     }
     datagram.address = to_host_address(*destination);
-    datagram.timestamping_flags =
-        find_control_value<unsigned>(message.msg_hdr, SOL_SOCKET, SO_TIMESTAMPING)
-            .value_or(timestamping_flags_);
+    datagram.timestamping_flags = select_timestamping_flags(message.msg_hdr);
     message.msg_len = datagram.size;
     ++sent_count;
     if (is_bundled) {
@@ -135,14 +138,18 @@ std::optional<sockaddr_in> SimulatedSocket::find_destination(const msghdr& messa
 void SimulatedSocket::send_batch(std::span<Datagram> datagrams) {
   if (datagrams.empty()) return;
   // Recorded first, because a crash may end the process at any instruction.
-  for (const Datagram& datagram : datagrams) node_->port.record_sent_packet(datagram);
+  for (const Datagram& datagram : datagrams) {
+    node_->port.record_sent_packet(to_node_index(datagram.address), datagram.get_payload());
+  }
   send_datagrams(descriptor_, datagrams);
   for (const Datagram& datagram : datagrams) queue_transmit_timestamp(datagram);
 }
 
 void SimulatedSocket::bundle_packet(Datagram& datagram, const sockaddr_in& destination) {
-  node_->port.record_sent_packet(datagram);
+  const std::span message = get_message(datagram.get_payload());
+  node_->port.record_sent_packet(to_node_index(destination), message);
   datagram.egress_time = get_device().read_true_time();
+  if (ethernet_) node_->port.record_sent_frame(link_peer_.value(), datagram.egress_time, message);
   const PacketHeader header{datagram.egress_time,       node_->index,
                             to_node_index(destination), local_address_.sin_port,
                             destination.sin_port,       static_cast<std::uint32_t>(datagram.size)};
@@ -169,12 +176,14 @@ void SimulatedSocket::queue_transmit_timestamp(const Datagram& datagram) {
     HeldTimestamp timestamp{ready_time, datagram.egress_time, packet_id, report_flags};
     if (!has_timestamping(SOF_TIMESTAMPING_OPT_TSONLY)) {
       timestamp.frame =
-          build_frame(local_address_, to_program_address(datagram.address), datagram.get_payload());
+          ethernet_ ? std::vector(datagram.bytes.data(), datagram.bytes.data() + datagram.size)
+                    : build_frame(local_address_, to_program_address(datagram.address),
+                                  datagram.get_payload());
     }
     timestamps_.push_item(std::move(timestamp));
   };
-  const TimestampOutcome outcome =
-      node_->port.request_transmit_timestamp(datagram.egress_time, datagram.get_payload());
+  const TimestampOutcome outcome = node_->port.request_transmit_timestamp(
+      datagram.egress_time, get_message(datagram.get_payload()));
   const bool requests_both =
       flags == kTransmitFlags && !has_timestamping(SOF_TIMESTAMPING_OPT_TX_SWHW);
   // The kernel omits the software timestamp of a packet that the driver has claimed.

@@ -12,6 +12,12 @@ namespace synctree::lab {
 /// The most nodes that a scenario may have after `count` and `radio_scale`.
 inline constexpr std::uint32_t kMaxNodeCount = 1'000'000;
 
+/// Node N has the network interface labN, whose PHC is /dev/ptpN.
+inline constexpr const char* kInterfacePrefix = "lab";
+/// The interface linkN shares that PHC and address, and receives the packets from node N instead.
+/// Only these interfaces have packet sockets.
+inline constexpr const char* kLinkInterfacePrefix = "link";
+
 /// Node `i` has the IPv4 address `first_address` + `i`.
 struct AddressPlan {
   std::uint32_t first_address = 0x7F100001;  ///< 127.16.0.1, in host byte order.

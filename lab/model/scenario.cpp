@@ -38,7 +38,13 @@ const char* to_string(Timestamping timestamping) {
 }
 
 std::uint32_t Scenario::count_nodes(Role role) const {
-  return static_cast<std::uint32_t>(std::ranges::count(nodes, role, &ScenarioNode::role));
+  return static_cast<std::uint32_t>(std::ranges::count_if(nodes, [role](const ScenarioNode& node) {
+    return node.role == role && !node.is_vendor_radio;
+  }));
+}
+
+std::uint32_t Scenario::count_vendor_radios() const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(nodes, &ScenarioNode::is_vendor_radio));
 }
 
 std::vector<NodeIndex> Scenario::match_nodes(const std::vector<std::string>& patterns) const {

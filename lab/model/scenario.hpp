@@ -179,7 +179,18 @@ struct ScenarioNode {
   bool lock_required = true;
   bool third_party = false;           ///< Serves only the standard exchange, without synctree TLVs.
   std::vector<std::uint32_t> events;  ///< Ascending indices of the events that name this node.
-  std::optional<double> gnss_error_ns;  ///< Of the local reference of a relay or radio.
+  std::optional<double> gnss_error_ns;   ///< Of the local reference of a relay or radio.
+  bool is_vendor_radio = false;          ///< A standard G.8275.1 client of its only parent.
+  std::vector<NodeIndex> vendor_radios;  ///< Ascending. The node has a G.8275.1 port for each.
+
+  [[nodiscard]] bool is_synctree_radio() const { return role == Role::kRadio && !is_vendor_radio; }
+  [[nodiscard]] bool has_ethernet_ports() const {
+    return is_vendor_radio || !vendor_radios.empty();
+  }
+  /// Returns whether `early_service` applies.
+  [[nodiscard]] bool serves_after_lock() const {
+    return role == Role::kRelay || (role == Role::kRadio && !vendor_radios.empty());
+  }
 };
 
 struct ScenarioLink {
@@ -277,6 +288,10 @@ struct ScenarioEvent {
   ScenarioTime backup_time{};
   bool is_snapshot = false;  ///< The restored state file is not recognizable as a copy.
 
+  /// Returns whether the event needs the signals or files of a synctreed.
+  [[nodiscard]] bool needs_daemon() const {
+    return action == EventAction::kReconfigure || !files.empty() || is_orderly;
+  }
   [[nodiscard]] bool has_peer(NodeIndex peer) const {
     return !peers || std::ranges::binary_search(*peers, peer);
   }
@@ -317,18 +332,21 @@ struct Scenario {
   std::vector<OscillatorClass> oscillator_classes;
   std::vector<LinkClass> link_classes;
   std::vector<BurstClass> burst_classes;
-  std::vector<ScenarioNode> nodes;  ///< In file order.
+  std::vector<ScenarioNode> nodes;  ///< In file order, and then the vendor radios.
   std::vector<ScenarioLink> links;
   std::vector<ScenarioEvent> events;  ///< Ordered by start, then by file order.
 
+  /// Leaves out the vendor radios.
   [[nodiscard]] std::uint32_t count_nodes(Role role) const;
+  [[nodiscard]] std::uint32_t count_vendor_radios() const;
 
   [[nodiscard]] double get_rate_hz(NodeIndex node) const {
     return nodes[node].role == Role::kRadio ? radio_rate_hz : relay_rate_hz;
   }
 
   [[nodiscard]] bool has_steered_phc(NodeIndex node) const {
-    return steer_phc && nodes[node].role != Role::kGrandmaster && !nodes[node].gnss_error_ns;
+    return steer_phc && nodes[node].role != Role::kGrandmaster && !nodes[node].gnss_error_ns &&
+           !nodes[node].is_vendor_radio;
   }
 
   /// Returns a view of the events that name `node`, ordered by start.

@@ -17,6 +17,7 @@ std::vector<HostOutcome> list_outcomes(const Scenario& scenario, const RunDescri
   std::vector<HostOutcome> outcomes(
       run.hosts.size(), {.longest_outages = std::vector<Duration>(result.events.size())});
   for (NodeIndex node = 0; node < run.node_hosts.size(); ++node) {
+    if (scenario.nodes[node].is_vendor_radio) continue;
     HostOutcome& outcome = outcomes[run.node_hosts[node]];
     const bool is_radio = scenario.nodes[node].role == Role::kRadio;
     ++(is_radio ? outcome.radio_count : outcome.server_count);

@@ -115,6 +115,11 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   add_extremum("min_rate_share", metrics.min_rate_share);
   add_extremum("max_radio_rate_share", metrics.max_radio_rate_share);
   add_extremum("max_relay_rate_share", metrics.max_relay_rate_share);
+  const VendorTotals& vendor = metrics.vendor_radios;
+  add_extremum("vendor_max_abs_error_ns", vendor.max_abs_error_ns);
+  add_extremum("vendor_max_traceable_error_ns", vendor.max_traceable_error_ns);
+  report["vendor_traceable_ratio"] = to_number(vendor.compute_ratio(vendor.traceable_s));
+  report["vendor_usable_ratio"] = to_number(vendor.compute_ratio(vendor.usable_s));
   report["worst"] = std::move(worst);
 }
 
@@ -250,6 +255,7 @@ Json build_report(const Scenario& scenario, const RunDescription& run, const Che
               {"grandmaster_count", scenario.count_nodes(Role::kGrandmaster)},
               {"relay_count", scenario.count_nodes(Role::kRelay)},
               {"radio_count", scenario.count_nodes(Role::kRadio)},
+              {"vendor_radio_count", scenario.count_vendor_radios()},
               {"process_count", run.process_count},
               {"sample_count", result.sample_count},
               {"update_count", result.update_count},

@@ -96,7 +96,7 @@ Json list_never_locked_radios(const Scenario& scenario, const CheckResult& resul
   using Names = std::vector<std::string_view>;
   std::map<NodeIndex, Names> radios_by_origin;
   for (NodeIndex radio = 0; radio < result.nodes.size(); ++radio) {
-    if (scenario.nodes[radio].role != Role::kRadio || has_locked(result.nodes[radio])) continue;
+    if (!scenario.nodes[radio].is_synctree_radio() || has_locked(result.nodes[radio])) continue;
     NodeIndex origin = radio;
     for (std::set<NodeIndex> visited; visited.insert(origin).second;) {
       const ScenarioNode& node = scenario.nodes[origin];

@@ -72,7 +72,7 @@ ProbeResult probe_radio_links(const Scenario& scenario, const CheckResult& resul
   std::vector<NodeIndex> radios;
   for (NodeIndex node = 0; node < result.nodes.size(); ++node) {
     const ScenarioNode& description = scenario.nodes[node];
-    if (description.role == Role::kRadio && !description.parents.empty()) radios.push_back(node);
+    if (description.is_synctree_radio() && !description.parents.empty()) radios.push_back(node);
   }
   std::ranges::stable_sort(radios, std::greater{}, [&](NodeIndex radio) {
     return result.nodes[radio].max_abs_error_ns.value_or(Extremum{HUGE_VAL}).value;

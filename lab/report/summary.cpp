@@ -46,6 +46,16 @@ std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
   return text;
 }
 
+std::string format_vendor_metrics(const Scenario& scenario, const VendorTotals& vendor) {
+  if (vendor.observed_s == 0) return "";
+  return fmt::format(
+      "{} vendor radios, which the figures above leave out:\n  vendor_max_abs_error_ns  {}\n"
+      "  vendor_traceable_ratio   {}\n  vendor_usable_ratio      {}\n",
+      scenario.count_vendor_radios(), format_extremum(scenario, vendor.max_abs_error_ns, 0),
+      format_value(vendor.compute_ratio(vendor.traceable_s), 6),
+      format_value(vendor.compute_ratio(vendor.usable_s), 6));
+}
+
 std::string format_promises(const Scenario& scenario, const CheckResult& result) {
   std::string text;
   for (std::size_t index = 0; index < kPromiseCount; ++index) {
@@ -112,6 +122,7 @@ std::string format_summary(const Scenario& scenario, const RunDescription& run,
                   scenario.count_nodes(Role::kRelay), scenario.count_nodes(Role::kRadio),
                   to_seconds(result.end_time), scenario.seed);
   text += format_metrics(scenario, result.metrics);
+  text += format_vendor_metrics(scenario, result.metrics.vendor_radios);
   if (result.end_time <= scenario.warmup) {
     text += fmt::format("no metric samples: the run ends within warmup_s = {:g}\n",
                         to_seconds(scenario.warmup));

@@ -140,6 +140,12 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     if (const double rate_hz = config.server.max_exchange_rate_hz; std::isfinite(rate_hz))
       document["server"].as_table()->insert("max_exchange_rate_hz", rate_hz);
   }
+  toml::array ports;
+  for (const EthernetPortConfig& port : config.ethernet_ports) {
+    ports.push_back(
+        toml::table{{"interface", port.interface_name}, {"role", to_string(port.role)}});
+  }
+  if (!ports.empty()) document.insert("ethernet_port", std::move(ports));
   if (const auto& keys = config.port.authentication) {
     document.insert("authentication", toml::table{{"sa_file", std::string("../") + kSaFileName},
                                                   {"spp", keys->association.spp},

@@ -163,7 +163,7 @@ void FaultInjector::replace_files(const Transition& transition) {
 }
 
 void FaultInjector::report_first_service(NodeIndex node) {
-  if (context_.scenario.nodes[node].role != Role::kRelay || context_.peers.contains(node)) return;
+  if (!context_.scenario.nodes[node].serves_after_lock() || context_.peers.contains(node)) return;
   const ScenarioTime time =
       context_.state.get_wire_counters(node).first_service_time.exchange(kNever);
   if (time < context_.scenario.duration) {

@@ -25,6 +25,8 @@ void reject_simulation_keys(const Scenario& scenario) {
   };
   for (const ScenarioNode& node : scenario.nodes) {
     reject_if(node.third_party, "third_party");
+    reject_if(node.is_vendor_radio && scenario.timestamping == Timestamping::kKernel,
+              "vendor_radios with timestamping = \"kernel\"");
     const TimestampBias& bias = scenario.oscillator_classes[node.oscillator_class].timestamp_bias;
     reject_if(bias.transmit_ns != bias.receive_ns,
               "a timestamp_bias_ns whose transmit and receive differ");

@@ -84,6 +84,9 @@ ScenarioTime PageObserver::sample_peer_clock(SamplingStatistics& statistics) {
                              .bound_ns = std::numeric_limits<double>::infinity(),
                              .parent = time < peer_parent_expiry_ ? peer_parent_ : 0};
   report_sent_packets(time);
+  if (has_ethernet_ports_) {
+    context_.checker.observe_class_claim(node_, counters_.received_claim_end_time);
+  }
   context_.checker.observe_sample(node_, {time, oscillator_time, reading, power_cycle_count_});
   ++statistics.sample_count;
   return time;
@@ -96,7 +99,7 @@ void PageObserver::prefetch_inputs() {
     page_->records.prefetch_record(reported_generation_);
     page_->records.prefetch_record(reported_generation_ + 1);
   }
-  prefetch_object(sent_count_);
+  prefetch_object(counters_.sent_count);
   if (!parents_.empty()) prefetch_object(*parents_.front().exchange_count);
   WorkingSet working_set;
   context_.checker.describe_working_set(node_, working_set);
@@ -179,6 +182,8 @@ void PageObserver::report_sample(ClockObservation& sample, SamplingStatistics& s
   }
   report_exchanges();
   report_sent_packets(sample.time);
+  if (has_ethernet_ports_)
+    context_.checker.observe_class_claim(node_, counters_.sent_claim_end_time);
   context_.checker.observe_sample(node_, sample);
   last_sample_time_ = sample.time;
   ++statistics.sample_count;
@@ -197,7 +202,7 @@ std::optional<NodeIndex> PageObserver::report_exchanges() {
 }
 
 void PageObserver::report_sent_packets(ScenarioTime time) {
-  const std::uint64_t previous_count = std::exchange(last_sent_count_, sent_count_.load());
+  const std::uint64_t previous_count = std::exchange(last_sent_count_, counters_.sent_count.load());
   if (time > context_.scenario.warmup)
     context_.checker.observe_sent_packets(node_, last_sent_count_ - previous_count);
 }

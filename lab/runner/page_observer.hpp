@@ -76,9 +76,9 @@ class PageObserver {
   std::uint32_t power_cycle_count_ = 0;
   std::uint32_t replacement_count_ = 0;
   bool is_file_replaced_ = false;
+  bool has_ethernet_ports_ = context_.scenario.nodes[node_].has_ethernet_ports();
   ScenarioTime last_sample_time_{};
-  const std::atomic<std::uint64_t>& sent_count_ =
-      context_.state.get_wire_counters(node_).sent_count;
+  const WireCounters& counters_ = context_.state.get_wire_counters(node_);
   std::uint64_t last_sent_count_ = 0;  ///< At the last sample.
   PageMapping page_;
   OffsetForecast forecast_;   ///< Of the page, before the last sample.

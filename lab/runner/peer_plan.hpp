@@ -24,4 +24,7 @@ using PeerPlan = std::map<NodeIndex, Peer>;
 /// it is invalid or names a program that is not on PATH.
 [[nodiscard]] PeerPlan load_peer_plan(const std::string& path, const Scenario& scenario);
 
+/// Adds ptp4l for each vendor radio that `plan` lacks. Throws `InputError` if it is not on PATH.
+void add_vendor_peers(const Scenario& scenario, PeerPlan& plan);
+
 }  // namespace synctree::lab

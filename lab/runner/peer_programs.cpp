@@ -12,23 +12,32 @@
 namespace synctree::lab {
 namespace {
 
-// The G.8275.2 profile, in option names that both 3.1 and 4.x accept.
-// The sanity check is off because it takes a stall of the host for a clock jump and resets the
-// servo.
-constexpr const char* kPtp4lGlobalSection = R"([global]
-dataset_comparison G.8275.x
-domainNumber 44
+// These use option names that both 3.1 and 4.x accept.
+constexpr const char* kPtp4lUnicastProfile = R"(domainNumber 44
 hybrid_e2e 1
 inhibit_multicast_service 1
 unicast_req_duration 60
 logAnnounceInterval 0
-logSyncInterval {log_interval}
-logMinDelayReqInterval {log_interval}
+logSyncInterval {0}
+logMinDelayReqInterval {0}
+{1})";
+constexpr const char* kPtp4lEthernetProfile = R"(domainNumber 24
+network_transport L2
+ptp_dst_mac 01:80:C2:00:00:0E
+maxStepsRemoved 255
+logAnnounceInterval -3
+logSyncInterval -4
+logMinDelayReqInterval -4
+slaveOnly 1)";
+// The sanity check is off because it takes a stall of the host for a clock jump and resets the
+// servo.
+constexpr const char* kPtp4lGlobalSection = R"([global]
+dataset_comparison G.8275.x
 tx_timestamp_timeout 100
 sanity_freq_limit 0
 uds_address {directory}/ptp4l.sock
 message_tag {name}
-{role_settings}
+{profile}
 {settings}
 )";
 
@@ -72,6 +81,8 @@ std::string format_ptp4l_client_port(const std::string& interface_name, int tabl
 /// A ptp4l port either follows or serves, so a relay has one more port for each parent.
 std::string format_ptp4l_ports(const NodeConfig& config, const ScenarioNode& entry,
                                NodeIndex node) {
+  if (entry.is_vendor_radio)
+    return fmt::format("[{}{}]\n", kLinkInterfacePrefix, entry.parents.front().node);
   const std::string interface_name = kInterfacePrefix + std::to_string(node);
   if (config.role == Role::kRadio) {
     return format_ptp4l_client_port(interface_name, 1, config.parents);
@@ -87,9 +98,12 @@ std::string format_ptp4l_ports(const NodeConfig& config, const ScenarioNode& ent
 
 std::string format_ptp4l_config(const NodeConfig& config, const Peer& peer, NodeIndex node,
                                 const ScenarioNode& entry, const std::string& directory) {
-  return fmt::format(kPtp4lGlobalSection, fmt::arg("log_interval", compute_log_interval(config)),
+  const std::string profile = entry.is_vendor_radio
+                                  ? kPtp4lEthernetProfile
+                                  : fmt::format(kPtp4lUnicastProfile, compute_log_interval(config),
+                                                get_ptp4l_role_settings(config.role));
+  return fmt::format(kPtp4lGlobalSection, fmt::arg("profile", profile),
                      fmt::arg("directory", directory), fmt::arg("name", entry.name),
-                     fmt::arg("role_settings", get_ptp4l_role_settings(config.role)),
                      fmt::arg("settings", peer.settings)) +
          format_ptp4l_ports(config, entry, node);
 }

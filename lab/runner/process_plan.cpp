@@ -70,8 +70,7 @@ FaultSchedule build_fault_schedule(const Scenario& scenario, NodeIndex node) {
 
 bool requires_daemon(const Scenario& scenario, NodeIndex node) {
   return std::ranges::any_of(scenario.nodes[node].events, [&](std::uint32_t index) {
-    const ScenarioEvent& event = scenario.events[index];
-    return event.action == EventAction::kReconfigure || !event.files.empty() || event.is_orderly;
+    return scenario.events[index].needs_daemon();
   });
 }
 
@@ -95,7 +94,8 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
   std::vector<PlannedProcess> processes;
   std::map<FaultSchedule, std::vector<NodeIndex>> radio_groups;
   for (const NodeIndex node : nodes) {
-    if (scenario.nodes[node].role == Role::kRadio && !requires_daemon(scenario, node)) {
+    if (scenario.nodes[node].role == Role::kRadio && !requires_daemon(scenario, node) &&
+        !scenario.nodes[node].has_ethernet_ports()) {
       radio_groups[build_fault_schedule(scenario, node)].push_back(node);
     } else {
       processes.push_back({{node}});

@@ -31,7 +31,7 @@ struct HostResources {
 /// default is what the host can run with slack. Past that, radios share hosts, except those that a
 /// crash or pause names. If those exceed the limit too, they share hosts with radios that have the
 /// same transitions.
-/// A radio for which `requires_daemon` holds never shares a host.
+/// A radio for which `requires_daemon` holds, or that has Ethernet ports, never shares a host.
 [[nodiscard]] std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
                                                          std::span<const NodeIndex> nodes,
                                                          const HostResources& resources);

@@ -193,6 +193,11 @@ ScenarioEvent read_event(const TomlTable& table, const Scenario& scenario) {
   read_action_keys(table, scenario, event);
   event.spoofs_gnss = is_silent_fault(event.action) && table.get_boolean("gnss", false);
   for (const NodeIndex node : event.nodes) {
+    if (event.needs_daemon() && scenario.nodes[node].is_vendor_radio) {
+      patterns.throw_error(
+          fmt::format("matches {:?}, a vendor radio, but the event needs synctreed",
+                      scenario.nodes[node].name));
+    }
     if (!event.spoofs_gnss || scenario.nodes[node].gnss_error_ns) continue;
     table.throw_error(
         "gnss", fmt::format("requires gnss_error_ns, which {:?} lacks", scenario.nodes[node].name));

@@ -156,6 +156,47 @@ void connect_group(const NodeGroup& group, Scenario& scenario, const NodeIndexBy
   }
 }
 
+/// A `vendor_radios` table.
+struct VendorRadios {
+  TomlValue value;
+  std::uint32_t count = 0;
+  ClassIndex link_class = 0;
+  ScenarioNode radio{.lock_required = false, .is_vendor_radio = true};
+};
+
+std::optional<VendorRadios> find_vendor_radios(const TomlTable& owner, const Scenario& scenario) {
+  const std::optional<TomlValue> value = owner.find_value("vendor_radios");
+  if (!value) return std::nullopt;
+  const TomlTable table = value->to_table();
+  VendorRadios result{*value,
+                      table.get_integer<std::uint32_t>("count", 1, {0, kMaxEthernetPortCount}),
+                      read_class_index(table.get_value("link"), scenario.link_classes, "link")};
+  const auto& clock = scenario.link_classes[result.link_class].transparent_clock;
+  if (clock && clock->two_step)
+    table.throw_error("link", "must not have a two-step transparent clock");
+  result.radio.oscillator_class =
+      read_class_index(table.get_value("oscillator"), scenario.oscillator_classes, "oscillator");
+  result.radio.start_s = get_interval(table, "start_s", {}, kTimeRange);
+  return result;
+}
+
+void add_vendor_radios(NodeIndex site, const VendorRadios& radios, Scenario& scenario,
+                       NodeIndexByName& indices) {
+  if (scenario.nodes[site].third_party) radios.value.throw_error("is not allowed with third_party");
+  if (scenario.nodes.size() + radios.count > kMaxNodeCount)
+    radios.value.throw_error(fmt::format("exceeds the limit of {} nodes", kMaxNodeCount));
+  for (std::uint32_t index = 0; index < radios.count; ++index) {
+    const auto node = static_cast<NodeIndex>(scenario.nodes.size());
+    const std::string name = fmt::format("vendor-{}-{}", scenario.nodes[site].name, index);
+    if (!indices.emplace(name, node).second)
+      radios.value.throw_error(fmt::format("duplicates the node name {:?}", name));
+    scenario.nodes.emplace_back(radios.radio).name = name;
+    scenario.nodes[node].parents = {
+        {site, connect_parent(scenario, node, site, radios.link_class)}};
+    scenario.nodes[site].vendor_radios.push_back(node);
+  }
+}
+
 }  // namespace
 
 void read_nodes(const TomlTable& root, Scenario& scenario) {
@@ -166,6 +207,15 @@ void read_nodes(const TomlTable& root, Scenario& scenario) {
   }
   if (scenario.nodes.empty()) root.throw_error("node", "must define at least one node");
   for (const NodeGroup& group : groups) connect_group(group, scenario, indices);
+  const std::optional<VendorRadios> default_radios = find_vendor_radios(root, scenario);
+  for (const NodeGroup& group : groups) {
+    const std::optional<VendorRadios> own_radios = find_vendor_radios(group.table, scenario);
+    for (NodeIndex site = group.first_node; site < group.end_node; ++site) {
+      const auto& radios =
+          own_radios || scenario.nodes[site].role != Role::kRadio ? own_radios : default_radios;
+      if (radios) add_vendor_radios(site, *radios, scenario, indices);
+    }
+  }
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     std::ranges::sort(scenario.nodes[node].links, {},
                       [&](LinkIndex link) { return scenario.links[link].get_peer(node); });

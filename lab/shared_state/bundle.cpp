@@ -21,7 +21,7 @@ void set_source_address(msghdr& message, SourceControl& buffer, in_addr_t source
 bool requires_bundles(const SharedState& state, NodeIndex node, in_port_t port) {
   const Placement placement = state.get_node_settings(node).placement;
   // An ephemeral port of a hosted radio may belong to another process, such as pmc.
-  return placement == Placement::kOtherHost ||
+  return placement == Placement::kOtherHost || port == htons(kFramePort) ||
          (placement == Placement::kBundlingRadioHost && to_host_port(node, port) != port);
 }
 

@@ -46,7 +46,7 @@ struct BundledPacket {
   return BundledPacket{header, std::exchange(bundle, bundle.subspan(size)).first(size)};
 }
 
-/// Returns whether the gateway or a radio host receives for `port` of `node`, in bundles.
+/// Returns whether the gateway or a `BundleSocket` receives for `port` of `node`, in bundles.
 [[nodiscard]] bool requires_bundles(const SharedState& state, NodeIndex node, in_port_t port);
 
 /// Collects packets in one bundle for each receiving socket. It never allocates, and it touches

@@ -13,6 +13,8 @@ namespace synctree::lab {
 inline constexpr std::array<std::uint16_t, 3> kTranslatedPorts{319, 320, 123};
 /// Radio hosts and the gateway send and receive bundles on this port.
 inline constexpr std::uint16_t kBundlePort = 25'998;
+/// Stands for both ports of an Ethernet frame in a bundle. No socket has it.
+inline constexpr std::uint16_t kFramePort = 1;
 
 /// Returns the first of the host ports that stand for `kTranslatedPorts` on `node`. The ports vary
 /// between nodes, because for a packet to a crashed node the kernel searches every socket that has

@@ -12,7 +12,7 @@
 namespace synctree::lab {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 0x53544C4142000002;  // "STLAB", version 2.
+constexpr std::uint64_t kFormatVersion = 0x53544C4142000003;  // "STLAB", version 3.
 constexpr std::size_t kCacheLineSize = 64;
 
 }  // namespace

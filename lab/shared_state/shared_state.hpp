@@ -21,10 +21,6 @@ inline constexpr const char* kPrimaryNodeVariable = "SYNCTREE_LAB_NODE";
 /// A process of a node that has this variable may adjust that node's CLOCK_REALTIME separately from
 /// its PHC. One process at a time may do so.
 inline constexpr const char* kSystemSteeringVariable = "SYNCTREE_LAB_STEER_SYSTEM_CLOCK";
-/// Node N has the network interface labN, whose PHC is /dev/ptpN.
-inline constexpr const char* kInterfacePrefix = "lab";
-/// The interface linkN shares that PHC and address, and receives the packets from node N instead.
-inline constexpr const char* kLinkInterfacePrefix = "link";
 
 /// The clock that the oscillator drives and that the node's program may adjust.
 enum class SteerableClock : std::uint8_t {
@@ -74,6 +70,9 @@ struct WireCounters {
   std::atomic<std::uint64_t> long_delayed_count{0};  ///< Those later by over `kMaxHostDelay`.
   std::atomic<std::uint64_t> request_count{0};       ///< Delay_Req that the node has read.
   std::atomic<std::uint64_t> reply_count{0};         ///< Answers to them that it has sent.
+  /// `ClassClaims::find_end_time` of the frames in each direction.
+  std::atomic<ScenarioTime> sent_claim_end_time{};
+  std::atomic<ScenarioTime> received_claim_end_time{};
 };
 
 class SharedState {

@@ -41,6 +41,8 @@ Host::Host(const SimulationContext& context, NodeIndex node, Outbox& outbox, Pre
       page_(context, node) {
   std::ranges::reverse(transitions_);
   if (!transitions_.empty()) transition_time_ = transitions_.back().time;
+  if (context.scenario.nodes[node].has_ethernet_ports())
+    site_ports_ = std::make_unique<SitePorts>(context, node, oscillator_);
 }
 
 void Host::update_working_set() {
@@ -72,7 +74,7 @@ ScenarioTime Host::run_window(TimeSpan window) {
     } else if (is_paused_) {
       port_.drop_overflow(time_);
     } else {
-      port_.discard_input(time_);
+      discard_input();
     }
     prefetcher_.load_portion();
     schedule_wake_up();
@@ -83,6 +85,7 @@ ScenarioTime Host::run_window(TimeSpan window) {
 void Host::finish_run(ScenarioTime end_time) {
   page_.take_samples(end_time, oscillator_);
   context_.checker.observe_sent_packets(node_, sent_packet_count_);
+  if (site_ports_) site_ports_->finish_run(end_time);
   process_.reset();
 }
 
@@ -101,6 +104,7 @@ void Host::advance_time(ScenarioTime time) {
       })) {
     page_.take_sample(time - 1ns, oscillator_);
   }
+  if (site_ports_) site_ports_->advance_time(time);
   time_ = time;
   now_ = oscillator_.read_clocks(time);
 }
@@ -159,7 +163,7 @@ void Host::record_lifecycle_event(LifecycleEvent event, const char* description)
 }
 
 void Host::start_process() {
-  port_.discard_input(time_);
+  discard_input();
   has_served_ = false;
   port_.get_service_detector() = {};
   start_time_ = time_;
@@ -236,11 +240,17 @@ void Host::check_oscillator() {
   }
 }
 
+void Host::discard_input() {
+  port_.discard_input(time_);
+  if (site_ports_) site_ports_->discard_input(time_);
+}
+
 void Host::run_process() {
   check_oscillator();
-  if (!reset_recovery_.accepts_timestamps(now_.monotonic)) port_.discard_input(time_);
+  if (!reset_recovery_.accepts_timestamps(now_.monotonic)) discard_input();
   if ((role_ == Role::kGrandmaster || has_receiver_) && time_ >= lease_renewal_time_)
     renew_reference_lease();
+  if (site_ports_) site_ports_->deliver_input(time_, now_, process_->get_node());
   port_.deliver_input(time_, now_, *process_);
   prefetcher_.load_portion();
   if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
@@ -291,16 +301,29 @@ void Host::schedule_wake_up() {
   if (role_ != Role::kRadio && is_runnable()) {
     wake_time_ = std::clamp(port_.find_next_timestamp_time(), time_, wake_time_);
   }
+  if (site_ports_ && is_runnable()) {
+    wake_time_ = std::clamp(site_ports_->find_next_timestamp_time(), time_, wake_time_);
+  }
   wake_time_ += round_to_duration(random_.draw_uniform(kWakeLatencyNs));
+}
+
+void Host::record_first_service() {
+  has_served_ = true;
+  if (page_.is_rejecting_reads()) page_.take_sample(time_, oscillator_);
+  record_lifecycle_event(LifecycleEvent::kFirstService, "first_service");
+}
+
+void Host::send_frame(const OutgoingFrame& frame) {
+  if (!has_served_ && is_service_packet(frame.payload)) record_first_service();
+  if (time_ >= context_.scenario.warmup) ++sent_packet_count_;
+  site_ports_->send_frame(time_, frame);
 }
 
 void Host::send_packet(const OutgoingPacket& packet) {
   if (role_ == Role::kRelay && !has_served_ &&
       port_.get_service_detector().is_service(
           kSimulatedAddresses.to_node_index(packet.destination.address), packet.payload)) {
-    has_served_ = true;
-    if (page_.is_rejecting_reads()) page_.take_sample(time_, oscillator_);
-    record_lifecycle_event(LifecycleEvent::kFirstService, "first_service");
+    record_first_service();
   }
   if (time_ >= context_.scenario.warmup) ++sent_packet_count_;
   prefetcher_.load_portion();

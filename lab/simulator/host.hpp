@@ -9,6 +9,7 @@
 #include "lab/simulator/network_port.hpp"
 #include "lab/simulator/simulated_disk.hpp"
 #include "lab/simulator/simulated_page.hpp"
+#include "lab/simulator/site_ports.hpp"
 #include "lab/simulator/working_set_cache.hpp"
 #include "node/reset_recovery.hpp"
 
@@ -38,6 +39,7 @@ class Host final : public NodeOutput {
   void update_working_set();
 
   void send_packet(const OutgoingPacket& packet) override;
+  void send_frame(const OutgoingFrame& frame) override;
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
   [[nodiscard]] ReferenceTime select_first_time(OscillatorTime activation_time,
                                                 ReferenceTime estimate) const override {
@@ -66,6 +68,8 @@ class Host final : public NodeOutput {
   void reload_config();
   void replace_files(std::uint32_t event_index);
   void check_oscillator();
+  void discard_input();
+  void record_first_service();
   void run_process();
   void renew_reference_lease();
   void update_state_file();
@@ -96,6 +100,7 @@ class Host final : public NodeOutput {
   std::vector<Transition> transitions_;  ///< The next one is last.
   Oscillator oscillator_;
   NetworkPort port_;
+  std::unique_ptr<SitePorts> site_ports_;  ///< Null without vendor radios.
   std::unique_ptr<NodeProcess> process_;
   ResetRecovery reset_recovery_;
   WorkingSetCache working_sets_;

@@ -57,6 +57,7 @@ ShardPlan plan_shards(const Scenario& scenario, std::size_t thread_count) {
   std::vector<NodeIndex> radios;
   std::vector<NodeIndex> servers;
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (scenario.nodes[node].is_vendor_radio) continue;  // The host of its parent runs it.
     (scenario.nodes[node].role == Role::kRadio ? radios : servers).push_back(node);
   }
   ShardPlan plan{balance_servers(std::move(servers), estimate_node_loads(scenario), thread_count)};

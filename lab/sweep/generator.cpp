@@ -15,6 +15,7 @@
 #include "lab/sweep/random_operations.hpp"
 #include "lab/sweep/random_outage.hpp"
 #include "lab/sweep/random_overload.hpp"
+#include "lab/sweep/random_sites.hpp"
 #include "lab/sweep/random_topology.hpp"
 
 namespace synctree::lab {
@@ -135,6 +136,12 @@ Schedule draw_correction(RandomChoices& random, const Schedule& schedule) {
   }
 }
 
+void draw_sites(std::uint64_t seed, const GeneratorOptions& options, Schedule& schedule) {
+  RandomChoices random(derive_seed(seed, "sites"));
+  if (!options.uses_basic_keys && !options.omits_operations && random.draw_bernoulli(0.15))
+    add_sites(random, schedule);
+}
+
 }  // namespace
 
 GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
@@ -206,6 +213,7 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
       draw_snapshots(operation_random, schedule);
     }
   }
+  draw_sites(derive_seed(seed, index), options, schedule);
   result.text += format_schedule(schedule);
   return result;
 }

@@ -14,6 +14,7 @@ struct Defect {
   std::function<void(const OutgoingPacket&)> observe_sent_packet;
   std::function<void(TimestampToken, OscillatorTime)> observe_timestamp;
   std::function<void(std::vector<std::uint8_t>&)> corrupt_payload;
+  std::function<void(std::vector<std::uint8_t>&)> corrupt_frame;
 };
 
 class DefectiveOutput : public NodeOutput {
@@ -28,6 +29,11 @@ class DefectiveOutput : public NodeOutput {
     OutgoingPacket corrupted = packet;
     corrupted.payload = payload;
     output_.send_packet(corrupted);
+  }
+  void send_frame(const OutgoingFrame& frame) override {
+    std::vector<std::uint8_t> payload(frame.payload.begin(), frame.payload.end());
+    if (defect_.corrupt_frame) defect_.corrupt_frame(payload);
+    output_.send_frame({frame.port_index, frame.destination, payload, frame.token});
   }
   bool publish_record(const ClockRecord& record) override {
     ClockRecord corrupted = record;

@@ -9,9 +9,10 @@ const PROMISE_DESCRIPTIONS = {
   traceability: "A locked node traces to the healthy grandmaster that it publishes",
   availability: "A node with a working path locks",
   relock: "A node that lost lock locks again within 30 s of having a working path",
-  early_service: "A relay serves nothing between its start and its lock",
+  early_service: "A node serves nothing between its start and its lock",
   recovery: "120 s after the last fault, a node is locked within its bound",
   frequency: "The frequency error never exceeds the published frequency bound",
+  announced_class: "A G.8275.1 port announces class 6 only within the phase budget",
 };
 const CONFORMANCE_CHECKS = {
   time_error: ["max|TE|", "G.8271, class 4"],
@@ -30,6 +31,9 @@ function renderHeader(report) {
     formatNounCount(report.grandmaster_count, "grandmaster"),
     formatNounCount(report.relay_count, "relay"),
     formatNounCount(report.radio_count, "radio"),
+    ...(report.vendor_radio_count > 0
+      ? [formatNounCount(report.vendor_radio_count, "vendor radio")]
+      : []),
     `${formatSeconds(report.duration_s)}, metrics from ${formatSeconds(report.warmup_s)}`,
     `${report.timestamping} timestamps`,
     `seed ${report.seed}`,
@@ -90,6 +94,13 @@ function renderMetrics(report) {
       getWorstNode("max_frequency_error_ppb"),
     ],
   ];
+  if (report.vendor_radio_count > 0) {
+    metrics.push([
+      "Worst vendor radio error",
+      formatNanoseconds(report.vendor_max_abs_error_ns),
+      `${formatPercent(report.vendor_usable_ratio)} at class 6 within TDD budget`,
+    ]);
+  }
   const cards = metrics.map(([label, value, note]) =>
     createElement(
       "div",
