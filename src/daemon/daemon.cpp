@@ -113,6 +113,7 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
           loop_, config_.runtime, config_.node,
           [this](const NodeEvent& event) {
             log_node_event(event);
+            report_service_.request_update();
             port_state_timer_.set_deadline({});
           },
           stored_state_.restrict_to(make_declarations(config_)),
@@ -144,7 +145,8 @@ Daemon::Daemon(EventLoop& loop, std::string config_path)
     chrony_output_.emplace(loop_, runtime_, config_.chrony_socket_path);
   }
   if (config_.metrics_endpoint) {
-    metrics_exporter_.emplace(*config_.metrics_endpoint, config_.control_socket_path);
+    metrics_exporter_.emplace(*config_.metrics_endpoint, config_.control_socket_path,
+                              report_service_.get_store());
   }
   log_event(LogLevel::kInfo, "started",
             {{"version", SYNCTREE_VERSION},
@@ -238,6 +240,11 @@ Json Daemon::get_status() {
   return status;
 }
 
+void Daemon::update_report(ReportPublisher& publisher, MonotonicTime now) {
+  publisher.update_report(now, config_, get_node_status(), runtime_.get_counters(),
+                          alarms_.get_messages());
+}
+
 ReplyGenerator Daemon::reload_config() {
   const auto reply = std::make_shared<ReplyGenerator>();
   config_reloader_.request_config([this, reply](std::future<DaemonConfig> config) {
@@ -263,6 +270,7 @@ void Daemon::confirm_after_save(const std::shared_ptr<ReplyGenerator>& reply) {
 void Daemon::apply_config(DaemonConfig loaded) {
   DaemonConfig next = prepare_reload(config_, std::move(loaded), config_path_);
   next.node.leap_table = config_.node.leap_table;
+  report_service_.attach_config(next.node);
   runtime_.reconfigure(next.node);
   config_ = std::move(next);
   leap_table_monitor_.request_update();

@@ -13,6 +13,7 @@
 #include "daemon/interface_monitor.hpp"
 #include "daemon/lost_grant_canceller.hpp"
 #include "daemon/metrics/metrics_exporter.hpp"
+#include "daemon/metrics/report_service.hpp"
 #include "daemon/output/chrony_output.hpp"
 #include "daemon/output/management_socket.hpp"
 #include "daemon/reference/reference_monitor.hpp"
@@ -39,6 +40,7 @@ class Daemon {
 
   [[nodiscard]] NodeStatus get_node_status();
   [[nodiscard]] Json get_status();
+  void update_report(ReportPublisher& publisher, MonotonicTime now);
   /// The reply is ready once the file has been read and applied.
   ReplyGenerator reload_config();
   /// Sets `reply` to success once the state file holds nothing that the node has discarded.
@@ -61,6 +63,9 @@ class Daemon {
   Timer port_state_timer_;   ///< Expires after each event of `runtime_`, even of its constructor.
   AlarmSet alarms_;
   LeapTableMonitor leap_table_monitor_{loop_, runtime_, config_, alarms_};
+  ReportService report_service_{loop_, config_.node, [this](auto& publisher, MonotonicTime now) {
+                                  update_report(publisher, now);
+                                }};
   NodeRuntime runtime_;
   ConfigReloader config_reloader_;
   HealthMonitor health_monitor_;

@@ -5,7 +5,6 @@
 #include "core/text_format.hpp"
 
 namespace synctree {
-namespace {
 
 Json encode_parent_limits(const ParentConfig& parent) {
   const PathLimits& path = parent.path;
@@ -25,8 +24,6 @@ Json encode_parent_limits(const ParentConfig& parent) {
   if (!parent.short_exchange) limits["short_exchange"] = false;
   return limits;
 }
-
-}  // namespace
 
 Json encode_limits(const DaemonConfig& config) {
   const NodeConfig& node = config.node;

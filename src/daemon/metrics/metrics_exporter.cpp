@@ -7,6 +7,8 @@
 
 #include "core/text_format.hpp"
 #include "daemon/metrics/metrics_text.hpp"
+#include "daemon/metrics/report_summary.hpp"
+#include "linux/posix_clock.hpp"
 #include "linux/udp/socket_address.hpp"
 
 namespace synctree {
@@ -29,18 +31,21 @@ FileDescriptor bind_tcp_socket(const Endpoint& endpoint) {
   return bound;
 }
 
-std::string format_response(std::string_view status, std::string_view body) {
+std::string format_response(
+    std::string_view status, std::string_view body,
+    std::string_view content_type = "text/plain; version=0.0.4; charset=utf-8") {
   return fmt::format(
-      "HTTP/1.1 {}\r\nContent-Type: text/plain; version=0.0.4; charset=utf-8\r\n"
+      "HTTP/1.1 {}\r\nContent-Type: {}\r\n"
       "Content-Length: {}\r\nConnection: close\r\n\r\n{}",
-      status, body.size(), body);
+      status, content_type, body.size(), body);
 }
 
 }  // namespace
 
 MetricsExporter::MetricsExporter(const Endpoint& listen_endpoint,
-                                 const std::string& control_socket_path)
-    : client_(control_socket_path, kStatusTimeout),
+                                 const std::string& control_socket_path, const ReportStore* reports)
+    : reports_(reports),
+      client_(control_socket_path, kStatusTimeout),
       server_(loop_, bind_tcp_socket(listen_endpoint), "\r\n\r\n",
               [this](std::string_view request) {
                 return make_reply_generator(build_response(request));
@@ -54,9 +59,19 @@ MetricsExporter::~MetricsExporter() { eventfd_write(stop_event_.get(), 1); }
 
 std::string MetricsExporter::build_response(std::string_view request) const {
   if (request.starts_with("GET /metrics")) {
-    return format_response("200 OK", format_metrics(query_status()));
+    Json status = query_status();
+    if (reports_ != nullptr && !status.is_null())
+      status["reports"] = summarize_reports(*reports_, read_monotonic_time());
+    return format_response("200 OK", format_metrics(status));
   }
-  return format_response("404 Not Found", "The only request is GET /metrics.\n");
+  const bool includes_details = request.starts_with("GET /reports?details ");
+  if (reports_ != nullptr && (includes_details || request.starts_with("GET /reports "))) {
+    return format_response("200 OK",
+                           format_report_table(*reports_, read_monotonic_time(), includes_details),
+                           "application/octet-stream");
+  }
+  return format_response("404 Not Found",
+                         "The requests are GET /metrics and, on a server, GET /reports.\n");
 }
 
 Json MetricsExporter::query_status() const {

@@ -1,4 +1,4 @@
-// Serves a node's status as Prometheus metrics.
+// Serves a node's status as Prometheus metrics, and the table of its clients' reports.
 #pragma once
 
 #include <string>
@@ -7,6 +7,7 @@
 #include "core/packet.hpp"
 #include "daemon/control/control_client.hpp"
 #include "daemon/request_server.hpp"
+#include "telemetry/report_store.hpp"
 
 namespace synctree {
 
@@ -14,13 +15,16 @@ namespace synctree {
 /// control socket for the status, so the metrics share no state with the node and are never stale.
 class MetricsExporter {
  public:
-  MetricsExporter(const Endpoint& listen_endpoint, const std::string& control_socket_path);
+  /// `reports` is null on a radio.
+  MetricsExporter(const Endpoint& listen_endpoint, const std::string& control_socket_path,
+                  const ReportStore* reports);
   ~MetricsExporter();
 
  private:
   [[nodiscard]] std::string build_response(std::string_view request) const;
   [[nodiscard]] Json query_status() const;
 
+  const ReportStore* reports_;
   ControlClient client_;
   EventLoop loop_;
   RequestServer server_;

@@ -211,6 +211,17 @@ void add_limits_families(std::vector<MetricFamily>& families, const Json& limits
   for (const Json& parent : limits.at("parents")) add_labels_sample(family, parent);
 }
 
+void add_report_families(std::vector<MetricFamily>& families, const Json& summary) {
+  constexpr MetricDefinition kBound{"radio_max_bound_seconds", "/max_bound_ns",
+                                    "Widest bound in the radios' recent reports.", kNano};
+  auto& count_family = add_family(families, "radio_reports", "Client radios by reported state.");
+  for (const auto& [state, count] : summary.at("counts").items())
+    add_sample(count_family, count, {{"state", state}});
+  add_json_sample(add_family(families, kBound.name, kBound.help), kBound, summary);
+  auto& family = add_family(families, "radio_info", "Up to 8 client radios that are not locked.");
+  for (const Json& radio : summary.at("exceptions")) add_labels_sample(family, radio);
+}
+
 }  // namespace
 
 std::string format_metrics(const Json& status) {
@@ -222,6 +233,7 @@ std::string format_metrics(const Json& status) {
     add_limits_families(families, status.at("limits"));
     add_labels_sample(add_family(families, "config_info", "Digests of the running configuration."),
                       status.at("config"));
+    if (status.contains("reports")) add_report_families(families, status.at("reports"));
   }
   add_sample(add_family(families, "up", "1 if the event loop answers."), status.is_null() ? 0 : 1);
   std::erase_if(families, [](const MetricFamily& family) { return family.metric.empty(); });

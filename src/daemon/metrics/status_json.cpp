@@ -52,6 +52,31 @@ Json encode_reference(const NodeStatus& status) {
           {"offset_ns", encode_number(reference->offset_ns)}};
 }
 
+Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
+  return {{"exchange_count", status.active_exchange_count},
+          {"parent_change_count", status.parent_change_count},
+          {"received_count", status.port.received_count},
+          {"sent_count", status.port.sent_count},
+          {"malformed_count", status.port.malformed_count},
+          {"wrong_domain_count", status.port.wrong_domain_count},
+          {"authentication_failure_count", status.port.authentication_failure_count},
+          {"unsigned_count", status.port.unsigned_count},
+          {"replay_count", status.port.replay_count},
+          {"grant_count", status.server.grant_count},
+          {"denial_count", status.server.denial_count},
+          {"preemption_count", status.server.preemption_count},
+          {"reply_count", status.server.reply_count},
+          {"shed_request_count", runtime.shed_request_count},
+          {"raw_frame_count", runtime.raw_frame_count},
+          {"raw_request_count", runtime.raw_request_count},
+          {"send_failure_count", runtime.send_failure_count},
+          {"missing_receive_timestamp_count", runtime.missing_receive_timestamp_count},
+          {"requested_transmit_timestamp_count", runtime.requested_transmit_timestamp_count},
+          {"matched_transmit_timestamp_count", runtime.matched_transmit_timestamp_count}};
+}
+
+}  // namespace
+
 Json encode_source(const ParentStatus& parent) {
   std::optional<double> asymmetry_ns;
   std::optional<double> max_asymmetry_ns;
@@ -96,31 +121,6 @@ Json encode_source(const ParentStatus& parent) {
           {"oscillator_fault_count", parent.oscillator_fault_count},
           {"route_change_count", parent.route_change_count}};
 }
-
-Json encode_counters(const NodeStatus& status, const RuntimeCounters& runtime) {
-  return {{"exchange_count", status.active_exchange_count},
-          {"parent_change_count", status.parent_change_count},
-          {"received_count", status.port.received_count},
-          {"sent_count", status.port.sent_count},
-          {"malformed_count", status.port.malformed_count},
-          {"wrong_domain_count", status.port.wrong_domain_count},
-          {"authentication_failure_count", status.port.authentication_failure_count},
-          {"unsigned_count", status.port.unsigned_count},
-          {"replay_count", status.port.replay_count},
-          {"grant_count", status.server.grant_count},
-          {"denial_count", status.server.denial_count},
-          {"preemption_count", status.server.preemption_count},
-          {"reply_count", status.server.reply_count},
-          {"shed_request_count", runtime.shed_request_count},
-          {"raw_frame_count", runtime.raw_frame_count},
-          {"raw_request_count", runtime.raw_request_count},
-          {"send_failure_count", runtime.send_failure_count},
-          {"missing_receive_timestamp_count", runtime.missing_receive_timestamp_count},
-          {"requested_transmit_timestamp_count", runtime.requested_transmit_timestamp_count},
-          {"matched_transmit_timestamp_count", runtime.matched_transmit_timestamp_count}};
-}
-
-}  // namespace
 
 Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
   Json sources = Json::array();

@@ -10,6 +10,7 @@
 namespace synctree {
 
 [[nodiscard]] Json encode_status(const NodeStatus& status, const RuntimeCounters& counters);
+[[nodiscard]] Json encode_source(const ParentStatus& parent);
 [[nodiscard]] Json encode_client(const ClientStatus& client);
 [[nodiscard]] Json encode_event(const NodeEvent& event);
 

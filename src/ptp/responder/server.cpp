@@ -6,6 +6,7 @@
 #include "core/periodic_schedule.hpp"
 #include "core/phase_walk.hpp"
 #include "ptp/responder/sync_token.hpp"
+#include "telemetry/report_store.hpp"
 
 namespace synctree {
 namespace {
@@ -122,6 +123,8 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     grantee->endpoint.interface_index = packet.source.interface_index;
   }
   ++reply_count_;
+  if (!request.report.empty() && order != RequestOrder::kEarlier)
+    store_report(now, *grantee, request);
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_delay_resp(*grantee, request, *packet.receive_time,
                                  admission_.should_drain(now, *grantee));
@@ -142,6 +145,14 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   } else {
     pending_replies_.push(reply);
   }
+}
+
+void Server::store_report(MonotonicTime now, const Grantee& grantee, const Message& request) const {
+  ReportStore* const store = admission_.get_config().report_store;
+  // A permissive port also accepts unsigned requests, which anyone can forge.
+  if (store == nullptr || (port_.has_keys() && request.key_id == 0)) return;
+  store->add_section(now, grantee.endpoint.address, grantee.identity.clock_identity,
+                     request.report);
 }
 
 void Server::send_short_reply(Instant now, const PendingReply& reply) {

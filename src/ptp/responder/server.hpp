@@ -95,6 +95,7 @@ class Server {
  private:
   void update_capacity();
   void handle_delay_req(Instant instant, const IncomingPacket& packet, const Message& request);
+  void store_report(MonotonicTime now, const Grantee& grantee, const Message& request) const;
   void send_due_replies(Instant now);
   void send_short_reply(Instant now, const PendingReply& reply);
   [[nodiscard]] Duration draw_dither(Duration max_dither);

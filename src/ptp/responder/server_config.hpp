@@ -10,6 +10,8 @@
 
 namespace synctree {
 
+class ReportStore;
+
 /// Longer than a TDD frame of 5 ms, so dithered departures sample every phase of a slotted link.
 inline constexpr Duration kDitherRange = 6ms;
 
@@ -28,6 +30,7 @@ struct ServerConfig {
   Duration max_reply_dither = kDitherRange;
   /// With several workers: the addresses that are steered to the first, whatever their hash.
   std::set<IpAddress> steered_addresses;
+  ReportStore* report_store = nullptr;  ///< Takes the clients' reports. It must outlive the server.
 };
 
 }  // namespace synctree

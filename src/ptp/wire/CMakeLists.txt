@@ -1,2 +1,2 @@
 find_package(OpenSSL 3 REQUIRED GLOBAL)
-synctree_add_library(wire synctree_integrity OpenSSL::Crypto)
+synctree_add_library(wire synctree_integrity synctree_telemetry OpenSSL::Crypto)

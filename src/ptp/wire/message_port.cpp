@@ -8,6 +8,7 @@
 #include "ptp/wire/network_match.hpp"
 #include "ptp/wire/replay_guard.hpp"
 #include "ptp/wire/version_1_adapter.hpp"
+#include "telemetry/report_outbox.hpp"
 
 namespace synctree {
 namespace {
@@ -22,6 +23,7 @@ constexpr std::size_t kStandardEventSize = 44;
 constexpr std::size_t kMaxItemsSize =
     kEventMessageSize - kStandardEventSize - layout::kTlvHeaderSize - kMaxAuthenticationOverhead;
 static_assert(2 * kItemOverhead + layout::kReplySize + layout::kStatusSize <= kMaxItemsSize);
+static_assert(kItemOverhead + kMaxSectionSize <= kMaxItemsSize);
 static_assert(3 * kItemOverhead + layout::version_1::kReplySize +
                   layout::version_1::kGenerationSize + layout::version_1::kStatusSize <=
               kMaxItemsSize);
@@ -55,6 +57,7 @@ void MessagePort::reconfigure(const PortConfig& config) {
     enforces_authentication_ = config.authentication->enforce;
   }
   ++config_version_;
+  report_outbox_ = config.report_outbox;
   identity_ = config.identity;
   port_number_ = config.port_number;
   is_multicast_ = config.is_multicast;
@@ -80,14 +83,19 @@ void MessagePort::send_message(const Endpoint& destination, const Message& messa
                                TimestampToken token, std::uint16_t event_port) {
   Endpoint receiver = destination;
   if (event_port != 0) receiver.event_port = event_port;
-  if (!signer_ ||
-      (message.event_format == EventFormat::kThirdParty && !replay_guard_->has_peer(destination))) {
+  const bool is_fixed_size = message.event_format == EventFormat::kFixedSize;
+  const bool needs_freshness = signer_ && (is_fixed_size || replay_guard_->has_peer(destination));
+  std::span<const std::uint8_t> report;
+  if (report_outbox_ != nullptr && message.type == MessageType::kDelayReq && is_fixed_size)
+    report = report_outbox_->take_section(destination);
+  if (!needs_freshness && report.empty()) {
     transmit_message(receiver, message, token);
     return;
   }
-  Message numbered_message = message;
-  numbered_message.freshness = replay_guard_->make_tlv(destination);
-  transmit_message(receiver, numbered_message, token);
+  Message completed_message = message;
+  if (!report.empty()) completed_message.report = report;
+  if (needs_freshness) completed_message.freshness = replay_guard_->make_tlv(destination);
+  transmit_message(receiver, completed_message, token);
 }
 
 ReplyTemplate MessagePort::encode_template(Message message) const {

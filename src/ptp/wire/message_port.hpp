@@ -14,6 +14,7 @@ namespace synctree {
 
 class MessageSigner;
 class ReplayGuard;
+class ReportOutbox;
 
 struct PortConfig {
   ClockIdentity identity = 0;
@@ -25,6 +26,8 @@ struct PortConfig {
   std::optional<AuthenticationConfig> authentication;
   std::uint16_t port_number = 1;
   bool is_multicast = false;  ///< Clears the unicastFlag of sent messages.
+  /// Supplies the report in each Delay_Req to a synctree server. It must outlive the port.
+  ReportOutbox* report_outbox = nullptr;
 };
 
 struct PortCounters {
@@ -101,6 +104,7 @@ class MessagePort {
   bool has_new_duplicate_ = false;
   MonotonicTime duplicate_expiry_;
   PacketSink& sink_;
+  ReportOutbox* report_outbox_ = nullptr;
   std::unique_ptr<MessageSigner> signer_;  ///< Null without authentication.
   PortCounters counters_;
   std::unique_ptr<ReplayGuard> replay_guard_;

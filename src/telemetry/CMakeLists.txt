@@ -1,0 +1,1 @@
+synctree_add_library(telemetry synctree_core)
