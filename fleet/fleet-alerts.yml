@@ -1,11 +1,17 @@
 # `synctree-fleet plan` joins these rules with those of synctree-alerts.yml that concern one node.
 groups:
   - name: synctree-fleet
+    interval: 1s
     rules:
-      # `for` exceeds one scrape interval, in which a child can be scraped before its failed parent.
+      # A child can be scraped one interval before its failed parent, so only a confirmed failure
+      # fires within 15 s.
       - alert: SynctreeIncident
-        expr: max by (node) (synctree_fleet_incident_radios{severity="critical"})
-        for: 15s
+        expr: >-
+          max by (node) (synctree_fleet_incident_radios{severity="critical"})
+          and on (node) (synctree_fleet_confirmed_failure
+          or synctree_fleet_incident_radios{severity="critical"} offset 5s
+          and on (node) synctree_fleet_incident_radios{severity="critical"} offset 10s)
+        for: 5s
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} is the cause of an incident; {{ $value }} radios are not locked"
@@ -20,11 +26,21 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }}: {{ $labels.cause }}; see synctree-fleet status" }
-      - alert: SynctreeNodesUnmonitored
-        expr: sum(synctree_fleet_nodes{state="unmonitored"}) > 0
+      # These replace the single-node rules for the radios, which Prometheus does not scrape.
+      - alert: SynctreeRadioFloorLowered
+        expr: synctree_fleet_radio_alarms{alarm="floor_lowered"}
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} radios have a false min_round_trip_ns; run commission" }
+      - alert: SynctreeRadioAlarm
+        expr: synctree_fleet_radio_alarms{alarm!="floor_lowered"}
         for: 2m
         labels: { severity: warning }
-        annotations: { summary: "{{ $value }} planned nodes have no recent scrape" }
+        annotations: { summary: "{{ $value }} radios raise {{ $labels.alarm }}; see synctree-fleet status" }
+      - alert: SynctreeNodesUnmonitored
+        expr: sum(synctree_fleet_nodes{state=~"stale|unmonitored"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} planned nodes have no recent scrape or report" }
       - alert: SynctreeFleetOutdated
         expr: synctree_fleet_snapshot_age_seconds > 60
         for: 1m

@@ -10,7 +10,7 @@ const MAX_LIMIT = 1000000;
 const BANNER_NAME_COUNT = 3;
 const INPUT_DELAY_MS = 150;
 const HISTORY_DURATION_S = 3600;
-const STATE_COLORS = { down: "stopped", unmonitored: "free-running" };
+const STATE_COLORS = { down: "stopped", stale: "free-running", unmonitored: "free-running" };
 
 const slider = document.getElementById("time-slider");
 const searchInput = document.getElementById("search");
@@ -106,7 +106,7 @@ function renderSummary(status) {
     const nodes = formatNounCount(status.unmonitored_count, "node");
     const names = status.unmonitored.slice(0, BANNER_NAME_COUNT).join(", ");
     const suffix = status.unmonitored_count > BANNER_NAME_COUNT ? ", …" : ".";
-    warnings.push(`Prometheus has no data for ${nodes} at this time: ${names}${suffix}`);
+    warnings.push(`There is no data for ${nodes} at this time: ${names}${suffix}`);
   }
   if (status.outdated_cause) {
     showVerdict("void", "No data", [`The page is out of date: ${status.outdated_cause}.`, ...warnings]);
@@ -166,6 +166,7 @@ function renderIncidents(status) {
       createElement("strong", {}, createNodeLink(incident.node), ` ${incident.summary}`),
       createRadioList(incident, "unlocked", "not locked"),
       createRadioList(incident, "degraded", "locked, with a path lost"),
+      createRadioList(incident, "shifted", "out of phase"),
     ),
   );
   const note = incidentCount === 0 ? "None." : createLimitLink(incidentCount, items.length);
@@ -176,8 +177,9 @@ function createNodeRow(node) {
   const details = [node.role, node.reason, ...node.alarms, node.draining && "draining"];
   if (!node.parent_in_plan) details.push(`follows ${node.parent}, not in the plan`);
   if (node.parent === null && node.role !== "grandmaster") {
-    details.push(node.state === "locked" ? "on its own receiver" : "listed by its planned parent");
+    details.push(node.state === "locked" && !node.inferred ? "on its own receiver" : "listed by its planned parent");
   }
+  if (node.report_age_s !== null) details.push(`stale report, ${node.report_age_s} s old`);
   if (node.bound_ns !== null) details.push(`bound ${formatNanoseconds(node.bound_ns)}`);
   if (node.child_count > 0) details.push(formatNounCount(node.child_count, "client"));
   return createElement(
@@ -226,7 +228,7 @@ function orderRadios(nodes) {
   const nodesByName = new Map(nodes.map((node) => [node.name, node]));
   const added = nodes.filter((node) => !radioRowNames.includes(node.name));
   const rows = radioRowNames.map((name) => nodesByName.get(name) ?? added.shift());
-  const rankState = ({ state }) => ({ locked: 1, unmonitored: 2 })[state] ?? 0;
+  const rankState = ({ state }) => ({ locked: 1, stale: 2, unmonitored: 3 })[state] ?? 0;
   const ordered = [...rows.filter(Boolean), ...added].sort((a, b) => rankState(a) - rankState(b));
   radioRowNames = ordered.map((node) => node.name);
   return ordered;

@@ -21,16 +21,18 @@ from .premises import migrate_records, reconcile_records
 from .prometheus_api import PrometheusClient
 from .prometheus_config import DEFAULT_LISTEN_ADDRESS
 from .prometheus_reader import PrometheusReader
+from .report_reader import DirectReader
 from .rollout import Rollout, RolloutOptions
 from .running_fleet import NodeReader
-from .scrape_reader import ScrapeReader
-from .snapshot import fetch_snapshot
+from .snapshot_source import SnapshotSource
 from .status import FleetStatus
 from .transaction import lock_directory
 
 EXIT_BAD_INPUT = 2
 # The default limit of Prometheus. These queries select several series of every link.
 COMMISSION_QUERY_TIMEOUT_S = 120
+# `status` starts scrapes of the radios that have no report for this long.
+STATUS_SCRAPE_DURATION_S = 30
 COMMAND_HELP = (
     "shell command that installs $SYNCTREE_CONFIG and $SYNCTREE_KEY_FILE on $SYNCTREE_NODE, which "
     "is at $SYNCTREE_ADDRESS, and then does $SYNCTREE_ACTION, reload or restart"
@@ -62,36 +64,47 @@ def run_rollout(plan: Plan, reader: NodeReader, arguments: argparse.Namespace) -
     return rollout
 
 
-def create_prometheus_reader(plan: Plan, url: str) -> PrometheusReader:
-    return PrometheusReader(plan, PrometheusClient(url, COMMISSION_QUERY_TIMEOUT_S))
+def create_prometheus_reader(plan: Plan, arguments: argparse.Namespace) -> PrometheusReader:
+    client = PrometheusClient(arguments.prometheus, COMMISSION_QUERY_TIMEOUT_S)
+    return PrometheusReader(plan, client, not arguments.prometheus_only)
 
 
 def execute_apply(arguments: argparse.Namespace) -> int:
     with lock_directory(arguments.directory):
-        plan, url = load_plan(arguments.directory), arguments.prometheus
+        plan = load_plan(arguments.directory)
         migrate_records(plan)
-        reader: NodeReader = ScrapeReader(plan)
-        if url:
-            reader = create_prometheus_reader(plan, url)
+        reader: NodeReader = DirectReader(plan)
+        if arguments.prometheus:
+            reader = create_prometheus_reader(plan, arguments)
+        elif arguments.prometheus_only:
+            raise InputError("--prometheus-only requires --prometheus")
         rollout = run_rollout(plan, reader, arguments)
     return 1 if rollout.pending or rollout.list_unverified_names() else 0
 
 
 def execute_commission(arguments: argparse.Namespace) -> int:
+    gc.disable()  # It frees little before the roll-out.
     with lock_directory(arguments.directory):
         plan = load_plan(arguments.directory)
-        reader = create_prometheus_reader(plan, arguments.prometheus)
+        reader = create_prometheus_reader(plan, arguments)
         is_complete, view = commission_fleet(plan, reader, arguments.accept_longer_routes)
         if arguments.command is None:
             is_complete &= report_pending_nodes(view)
         else:
+            gc.enable()
             is_complete &= not run_rollout(plan, reader, arguments).pending
     return 0 if is_complete else 1
 
 
 def execute_status(arguments: argparse.Namespace) -> int:
-    plan, time_s = load_plan(arguments.directory), time.time() - arguments.age_s
-    snapshot = fetch_snapshot(PrometheusClient(arguments.prometheus), plan.inventory, time_s)
+    plan, client = load_plan(arguments.directory), PrometheusClient(arguments.prometheus)
+    if arguments.age_s or arguments.prometheus_only:
+        time_s = time.time() - arguments.age_s
+        snapshot = SnapshotSource(plan, client, None).fetch_recorded_snapshot(time_s)
+    else:
+        snapshot, time_s = SnapshotSource(
+            plan, client, STATUS_SCRAPE_DURATION_S
+        ).fetch_present_snapshot()
     status = FleetStatus(plan, IncidentFinder(plan), snapshot, time_s)
     print(json.dumps(status.describe_fleet()) if arguments.json else status.format_text())
     return 1 if status.incidents or status.unmonitored_count else 0
@@ -101,7 +114,9 @@ def execute_serve(arguments: argparse.Namespace) -> int:
     from .web_server import create_server  # Flask's import time would delay the other commands.
 
     plan, client = load_plan(arguments.directory), PrometheusClient(arguments.prometheus)
-    server = create_server(plan, client, arguments.listen)
+    server = create_server(
+        plan, client, arguments.listen, contacts_nodes=not arguments.prometheus_only
+    )
     print(f"Page: http://{arguments.listen}/", flush=True)
     server.run()
     return 0
@@ -203,6 +218,11 @@ def create_parser() -> argparse.ArgumentParser:
     )
     for command in (apply, commission, status, serve):
         command.add_argument("directory", type=Path, metavar="DIR", help="the output of plan")
+        command.add_argument(
+            "--prometheus-only",
+            action="store_true",
+            help="contact no node; Prometheus must then scrape radio-targets.json too",
+        )
     for command in (commission, status, serve):
         command.add_argument(
             "--prometheus",

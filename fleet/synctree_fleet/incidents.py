@@ -24,6 +24,8 @@ class Incident:
     unlocked_radios: list[str] = field(default_factory=list)
     # Locked, but their planned path or a candidate parent is impaired.
     degraded_radios: list[str] = field(default_factory=list)
+    # They take time from a source that is out of phase.
+    shifted_radios: list[str] = field(default_factory=list)
 
 
 class IncidentFinder:
@@ -32,6 +34,10 @@ class IncidentFinder:
         self.clients = index_clients(plan.inventory)
         router = Router(plan.inventory, plan.create_budget_model())
         self.planned_paths = {name: route.path for name, route in router.routes.items()}
+        # In lower case, for the search.
+        self.search_texts = [
+            f"{name.lower()}\n{node.address}" for name, node in plan.inventory.items()
+        ]
         self.planned_radios: dict[str, list[str]] = {name: [] for name in self.clients}
         for group in group_radios(plan.inventory, router):
             names = [radio.name for radio in group.radios]
@@ -54,16 +60,20 @@ class IncidentFinder:
         is_majority = 2 * conditions.total() > sum(client.is_reporting for client in clients)
         return conditions.most_common(1)[0][0] if is_majority else None
 
-    def find_impairments(self, snapshot: Snapshot) -> dict[str, Incident]:
+    def find_impairments(self, nodes: Snapshot, snapshot: Snapshot) -> dict[str, Incident]:
         """Returns, for each impaired node, the incident that applies if it is the cause."""
         impairments = {}
-        for name, node in snapshot.items():
+        rejected_names = set().union(*(node.unusable_sources for node in nodes.values()))
+        for name, node in nodes.items():
             if node.state == "down":
-                impairments[name] = Incident(name, "down", "does not answer")
+                summary = "does not answer"
+                if node.report_age_s is not None:
+                    summary += f"; its last report is stale, {node.report_age_s} s old"
+                impairments[name] = Incident(name, "down", summary)
             elif node.is_reporting and node.state != "locked":
                 cause = node.reason or "not_locked"
                 impairments[name] = Incident(name, cause, f"is not locked: {cause}")
-            elif name in self.clients and (condition := self.find_rejection(name, snapshot)):
+            elif name in rejected_names and (condition := self.find_rejection(name, snapshot)):
                 summary = f"is unusable for its clients: {condition}"
                 impairments[name] = Incident(name, "unusable", summary)
         # Descendants lock later than a server that returns, and it remains their cause meanwhile.
@@ -133,6 +143,10 @@ class IncidentFinder:
         """Yields the faults that need not affect a node's state or its sources."""
         for name, node in snapshot.items():
             planned = self.inventory[name]
+            if fault := node.phase_fault:
+                yield Incident(
+                    name, "out_of_phase", fault.summary, shifted_radios=list(fault.radios)
+                )
             if node.alarms:
                 yield Incident(name, "alarm", f"raises {', '.join(node.alarms)}", "warning")
             # Otherwise the node already has an incident of its own or of its parents.
@@ -156,7 +170,8 @@ class IncidentFinder:
 
     def find_incidents(self, snapshot: Snapshot) -> list[Incident]:
         """The incident with the most unlocked radios comes first."""
-        impairments = self.find_impairments(snapshot)
+        nodes = {name: node for name, node in snapshot.items() if not node.is_faultless}
+        impairments = self.find_impairments(nodes, snapshot)
         symptoms = {name for name in impairments if self.is_symptom(name, snapshot, impairments)}
 
         def rank_as_cause(name: str) -> tuple[bool, bool, int]:
@@ -172,13 +187,14 @@ class IncidentFinder:
                 explained_names |= members
                 self.list_radios(impairments[name], members, snapshot)
                 incidents.append(impairments[name])
-        incidents += self.find_warnings(snapshot, impairments)
-        incidents += self.find_local_faults(snapshot)
+        incidents += self.find_warnings(nodes, impairments)
+        incidents += self.find_local_faults(nodes)
         return sorted(
             incidents,
             key=lambda item: (
                 item.severity,
                 -len(item.unlocked_radios),
+                -len(item.shifted_radios),
                 -len(item.degraded_radios),
             ),
         )

@@ -12,6 +12,8 @@ from .transaction import Transaction
 PROMETHEUS_CONFIG_PATH = "prometheus/prometheus.yml"
 DEFAULT_LISTEN_ADDRESS = "127.0.0.1:9320"
 SCRAPE_INTERVAL_S = 10
+# For the scrapes of `serve`, each of which starts a refresh if none is running.
+FLEET_INTERVAL_MS = 2000
 # The single-node rules read many series of every node, which delays the page's queries.
 NODE_RULE_INTERVAL = "1m"
 # The single-node rules that fire below a cause too. The incident rules replace them.
@@ -57,7 +59,7 @@ def format_prometheus_config(
     }
     fleet_job = {
         "job_name": "synctree-fleet",
-        "scrape_interval": half_interval,
+        "scrape_interval": f"{min(scrape_interval_s * 500, FLEET_INTERVAL_MS)}ms",
         "static_configs": [{"targets": [fleet_endpoint]}],
     }
     config = {
@@ -70,12 +72,14 @@ def format_prometheus_config(
 
 def write_prometheus_files(plan: Plan, transaction: Transaction) -> None:
     # The inventory admits no text that JSON would have to escape.
-    targets = [
-        f'{{"targets": ["{format_endpoint(*plan.get_metrics_endpoint(node))}"], '
-        f'"labels": {{"node": "{name}", "planned_role": "{node.role}"}}}}'
-        for name, node in plan.inventory.items()
-    ]
-    transaction.write_file("prometheus/targets.json", f"[{', '.join(targets)}]")
+    for file_name, has_radios in (("targets.json", False), ("radio-targets.json", True)):
+        targets = [
+            f'{{"targets": ["{format_endpoint(*plan.get_metrics_endpoint(node))}"], '
+            f'"labels": {{"node": "{name}", "planned_role": "{node.role}"}}}}'
+            for name, node in plan.inventory.items()
+            if (node.role == "radio") == has_radios
+        ]
+        transaction.write_file(f"prometheus/{file_name}", f"[{', '.join(targets)}]")
     transaction.write_file("prometheus/alerts.yml", format_rules())
     # This file does not depend on the plan, and an operator adds `alerting` to it.
     config_path = plan.directory / PROMETHEUS_CONFIG_PATH

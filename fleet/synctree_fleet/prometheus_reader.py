@@ -1,4 +1,4 @@
-"""Reads the nodes' state from their last scrapes in Prometheus."""
+"""Reads the nodes' state from their last scrapes in Prometheus, and the other radios directly."""
 
 import time
 from collections import defaultdict
@@ -6,6 +6,8 @@ from collections.abc import Collection
 
 from .plan import Plan
 from .prometheus_api import PrometheusClient
+from .report_reader import DirectReader
+from .report_table import MAX_REPORT_AGE_S
 from .running_fleet import (
     DECLARATION_METRICS,
     LINK_METRICS,
@@ -31,8 +33,12 @@ RANGE_QUERIES = {
 
 
 class PrometheusReader:
-    def __init__(self, plan: Plan, client: PrometheusClient) -> None:
-        self.plan, self.client = plan, client
+    def __init__(self, plan: Plan, client: PrometheusClient, contacts_nodes: bool) -> None:
+        self.plan, self.client, self.contacts_nodes = plan, client, contacts_nodes
+
+    def list_missing_radios(self, names: Collection[str], fleet: RunningFleet) -> list[str]:
+        inventory, names = self.plan.inventory, names if self.contacts_nodes else ()
+        return [name for name in names if name not in fleet and inventory[name].role == "radio"]
 
     def fetch_scrape_times(self, names: Collection[str], time_s: float) -> dict[str, float]:
         """Covers the nodes of `names` that have a recent scrape at their planned address."""
@@ -75,6 +81,11 @@ class PrometheusReader:
         time_s, install_times_s = time.time(), self.plan.state.install_times_s
         scrape_times_s = self.fetch_scrape_times(self.plan.inventory, time_s)
         fleet = self.fetch_nodes(scrape_times_s, time_s, RANGE_QUERIES)
+        if fleet:
+            # Unlike a scrape, a report has the range of a link's bound.
+            reader = DirectReader(self.plan, max_scraped_count=0)
+            names = self.list_missing_radios(self.plan.inventory, fleet)
+            fleet |= reader.read_nodes(names, time_s - MAX_REPORT_AGE_S)[0]
         # The measurements of another address are not those of the planned links.
         inventory = self.plan.inventory
         fleet = {
@@ -93,5 +104,7 @@ class PrometheusReader:
             # A target that is no longer scraped leaves this result after three scrape intervals.
             scrape_times_s = self.fetch_scrape_times(names, time_s)
             if min(scrape_times_s.values(), default=min_time_s) >= min_time_s:
-                return self.fetch_nodes(scrape_times_s, time_s, {}), set()
+                fleet = self.fetch_nodes(scrape_times_s, time_s, {})
+                names = self.list_missing_radios(names, fleet)
+                return fleet | DirectReader(self.plan).read_nodes(names, min_time_s)[0], set()
             time.sleep(POLL_INTERVAL_S)

@@ -1,9 +1,12 @@
-"""The state of every node at one time, as Prometheus has recorded it."""
+"""The state of every node at one time, and the part of it that Prometheus has recorded."""
 
+import dataclasses
 import math
+from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from .inventory import Inventory
+from .inventory import Inventory, index_clients
 from .prometheus_api import Labels, PrometheusClient, Vector
 from .scrapes import (
     SCRAPE_TIME_QUERY,
@@ -38,11 +41,19 @@ QUERIES = {
     "recoveries": f"min_over_time(up{{{SERVER_MATCHER}}}[1m]) == 0 "
     f"or changes(synctree_state{{{SERVER_MATCHER}}}[1m]) > 0",
 }
+REPORT_QUERY = "synctree_radio_reports > 0 or synctree_radio_info"
+STATES_WITHOUT_DATA = ("stale", "unmonitored")
+
+
+class PhaseFault(NamedTuple):
+    summary: str
+    radios: tuple[str, ...]
 
 
 @dataclass(slots=True)
 class NodeState:
-    # Also "down" if the last scrape failed, and "unmonitored" if Prometheus has no recent one.
+    # Also "down" if the last scrape failed, "stale" if there is only an old report, and
+    # "unmonitored" if there is nothing recent.
     state: str = "unmonitored"
     parent: str | None = None  # The planned name, if the plan has the parent's address.
     reason: str | None = None
@@ -56,20 +67,59 @@ class NodeState:
     is_reference_disputed: bool = False
     has_healthy_holdover: bool = False  # Grandmasters only.
     missing_parents: tuple[str, ...] | None = None  # Planned but not configured, if that is known.
+    is_faultless: bool = False  # If set, no other member can give an incident.
+    report_age_s: int | None = None  # Of a stale report.
+    is_confirmed: bool = False  # It is down, and no parent's failure can explain that.
+    is_inferred: bool = False  # Only its state is known, from a parent's counts of the reports.
+    phase_fault: PhaseFault | None = None
 
     @property
     def is_reporting(self) -> bool:
-        return self.state not in ("down", "unmonitored")
+        return self.state not in ("down", "stale", "unmonitored")
+
+    def copy_with_bound(self, bound_ns: int | None) -> "NodeState":
+        """Copies the members that a radio has, many times faster than `dataclasses.replace`."""
+        return NodeState(
+            self.state,
+            self.parent,
+            self.reason,
+            bound_ns,
+            self.unusable_sources,
+            False,
+            self.role,
+            self.alarms,
+            False,
+            self.is_reference_unusable,
+            self.is_reference_disputed,
+            False,
+            self.missing_parents,
+            self.is_faultless,
+        )
+
+    def copy_with_fault(self, fault: PhaseFault) -> "NodeState":
+        return dataclasses.replace(self, is_faultless=False, phase_fault=fault)
 
 
 Snapshot = dict[str, NodeState]
+UNMONITORED = NodeState()  # Shared, and never changed.
+
+
+def is_unusable(condition: str, is_lasting: bool) -> bool:
+    """Every new link checks its frequency, so that counts only if it has lasted for minutes."""
+    return (
+        is_lasting
+        if condition == "checking_frequency"
+        else condition not in ("usable", "loop_rule")
+    )
 
 
 class SnapshotReader:
     def __init__(self, inventory: Inventory, oldest_time_s: float) -> None:
         self.inventory = inventory
-        self.snapshot = {name: NodeState() for name in inventory}
-        self.names_by_address = {node.address: name for name, node in inventory.items()}
+        self.snapshot = dict.fromkeys(inventory, UNMONITORED)
+        self.names_by_address = {
+            node.address: name for name, node in inventory.items() if node.role != "radio"
+        }
         # The time of each node's newest `synctree_info`, or else the oldest time that counts.
         self.info_times_s = dict.fromkeys(inventory, oldest_time_s)
         self.unanswered_names: list[str] = []
@@ -83,7 +133,8 @@ class SnapshotReader:
         if sample_time_s < self.info_times_s[name]:
             return
         if "condition" in labels:
-            self.snapshot[name].unusable_sources[self.get_source_name(labels)] = labels["condition"]
+            if (node := self.snapshot[name]) is not UNMONITORED:
+                node.unusable_sources[self.get_source_name(labels)] = labels["condition"]
         else:
             self.info_times_s[name] = sample_time_s
             state = "holdover" if "reason" in labels else "locked"
@@ -138,7 +189,8 @@ class SnapshotReader:
 
     def build_exception_queries(self) -> dict[str, str]:
         """A locked node that follows a planned parent needs no further query."""
-        queries, nodes = {}, self.snapshot.items()
+        queries = {}
+        nodes = [item for item in self.snapshot.items() if item[1] is not UNMONITORED]
         if names := [name for name, node in nodes if node.reason]:
             queries["free_running"] = f"synctree_state{{{format_node_matcher(names)}}} == 0"
         if names := [
@@ -156,10 +208,46 @@ class SnapshotReader:
         return queries
 
 
-def fetch_snapshot(
+def infer_radio_states(
+    client: PrometheusClient, inventory: Inventory, snapshot: Snapshot, time_s: float
+) -> None:
+    """Gives each unmonitored radio the state that a parent's counts of the reports imply."""
+    counts: dict[str, dict[str, float]] = defaultdict(dict)
+    exceptions: dict[str, dict[str, Labels]] = defaultdict(dict)
+    for name, labels, value in select_planned_series(
+        inventory, client.query_vector(REPORT_QUERY, time_s)
+    ):
+        if "address" in labels:
+            exceptions[name][labels["address"]] = labels
+        else:
+            counts[name][labels["state"]] = value
+    clients = index_clients(inventory) if counts else {}
+    for name, state_counts in counts.items():
+        if not snapshot[name].is_reporting:
+            continue
+        radios = [node for node in clients.get(name, ()) if node.role == "radio"]
+        other_state = None  # Of the radios that are not among the exceptions.
+        if sum(state_counts.values()) == len(radios):
+            if state_counts.get("locked", 0) + len(exceptions[name]) == len(radios):
+                other_state = "locked"
+            elif len(state_counts) == 1:
+                (other_state,) = state_counts
+        for radio in radios:
+            labels = exceptions[name].get(radio.address, {})
+            state = labels.get("state", other_state)
+            if state and snapshot[radio.name].state in STATES_WITHOUT_DATA:
+                snapshot[radio.name] = NodeState(
+                    state, reason=labels.get("reason"), is_inferred=True
+                )
+
+
+def fetch_scraped_nodes(
     client: PrometheusClient, inventory: Inventory, time_s: float, alarms: Vector | None = None
-) -> Snapshot:
-    """`alarms` is a recent result of ALARM_QUERY, if the caller has one."""
+) -> tuple[Snapshot, dict[str, float]]:
+    """Also returns the time of each node's last successful scrape, or the oldest that counts.
+
+    `alarms` is a recent result of ALARM_QUERY, if the caller has one.
+    """
     reader = SnapshotReader(inventory, time_s - fetch_max_age_s(client, time_s))
     if alarms is None:
         reader.add_vectors(client.query_vectors(QUERIES | {"alarms": ALARM_QUERY}, time_s))
@@ -167,4 +255,4 @@ def fetch_snapshot(
         reader.add_vectors(client.query_vectors(QUERIES, time_s) | {"alarms": alarms})
     if queries := reader.build_exception_queries():
         reader.add_vectors(client.query_vectors(queries, time_s))
-    return reader.snapshot
+    return reader.snapshot, reader.info_times_s

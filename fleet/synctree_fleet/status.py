@@ -3,20 +3,31 @@
 import contextlib
 import functools
 import heapq
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Container
 from datetime import datetime, timezone
 
 from .classes import Table
-from .incidents import IncidentFinder
+from .incidents import Incident, IncidentFinder
 from .inventory import parse_address
 from .plan import Plan
-from .snapshot import Snapshot
+from .snapshot import STATES_WITHOUT_DATA, Snapshot
 from .text_format import format_count, format_names, truncate_lines
 
 RANKED_RADIO_COUNT = 20
-STATES = ("locked", "holdover", "free-running", "down", "unmonitored")
+STATES = ("locked", "holdover", "free-running", "down", *STATES_WITHOUT_DATA)
+STATE_RANKS = {"locked": 1, "stale": 2, "unmonitored": 3}
+RADIO_LIST_KEYS = ("unlocked", "degraded", "shifted")
+
+
+def describe_incident(incident: Incident, limit: int | None) -> Table:
+    table = vars(incident).copy()
+    for key in RADIO_LIST_KEYS:
+        names = table[f"{key}_radios"]
+        table |= {f"{key}_radios": names[:limit], f"{key}_radio_count": len(names)}
+    return table
 
 
 class FleetStatus:
@@ -27,17 +38,24 @@ class FleetStatus:
         self.snapshot = snapshot
         self.time_s = time_s
         self.incidents = finder.find_incidents(snapshot)
+        self.search_texts = finder.search_texts
         self.state_counts: dict[str, Counter[str]] = defaultdict(Counter)
+        roles = [node.role for node in self.inventory.values()]
+        states = [node.state for node in snapshot.values()]
+        for (role, state), count in Counter(zip(roles, states)).items():
+            self.state_counts[role][state] = count
+        self.client_counts = Counter([node.parent for node in snapshot.values()])
         self.children = defaultdict(list)
-        self.client_counts = Counter(node.parent for node in snapshot.values())
-        for name, node in self.inventory.items():
-            self.state_counts[node.role][snapshot[name].state] += 1
-            self.children[self.get_tree_parent(name)].append(name)
+        for name, node in snapshot.items():
+            parent = node.parent if node.is_faultless else self.get_tree_parent(name)
+            self.children[parent].append(name)
+        alarms = (node.alarms for node in snapshot.values() if node.alarms and node.role == "radio")
+        self.radio_alarm_counts = Counter(itertools.chain.from_iterable(alarms))
 
     @functools.cached_property
     def unmonitored_names(self) -> list[str]:
         """The servers come first."""
-        names = [name for name, node in self.snapshot.items() if node.state == "unmonitored"]
+        names = [name for name, node in self.snapshot.items() if node.state in STATES_WITHOUT_DATA]
         return sorted(names, key=lambda name: self.inventory[name].role == "radio")
 
     @property
@@ -58,24 +76,26 @@ class FleetStatus:
     def get_tree_parent(self, name: str) -> str | None:
         """Returns the active parent. A node without any source is listed below its planned one."""
         node = self.snapshot[name]
-        if node.parent or node.state == "locked":
+        if node.parent or (node.state == "locked" and not node.is_inferred):
             return node.parent if node.parent in self.inventory else None
         return next(iter(self.planned_paths.get(name, ())), None)
 
     def rank_state(self, name: str) -> int:
         """A node without data comes last, because many of them would hide the impaired ones."""
-        return {"locked": 1, "unmonitored": 2}.get(self.snapshot[name].state, 0)
+        return STATE_RANKS.get(self.snapshot[name].state, 0)
 
     def rank_radios(self, count: int) -> list[str]:
         """Orders them by state, then by ascending margin."""
 
-        def rank_radio(name: str) -> tuple[int, float]:
-            bound_ns = self.snapshot[name].bound_ns
-            margin_ns = -math.inf if bound_ns is None else self.get_budget_ns(name) - bound_ns
-            return self.rank_state(name), margin_ns
-
-        names = [name for name, node in self.inventory.items() if node.role == "radio"]
-        return heapq.nsmallest(count, names, key=rank_radio)
+        budgets_ns: dict[object, float] = {}
+        ranks = []
+        for index, (node, state) in enumerate(zip(self.inventory.values(), self.snapshot.values())):
+            if node.role == "radio":
+                if (budget_ns := budgets_ns.get(node.settings)) is None:
+                    budget_ns = budgets_ns[node.settings] = self.classes.get_phase_budget_ns(node)
+                margin_ns = -math.inf if state.bound_ns is None else budget_ns - state.bound_ns
+                ranks.append((STATE_RANKS.get(state.state, 0), margin_ns, index, node.name))
+        return [rank[-1] for rank in heapq.nsmallest(count, ranks)]
 
     def describe_node(self, name: str) -> Table:
         node = self.snapshot[name]
@@ -92,6 +112,8 @@ class FleetStatus:
             "child_count": self.client_counts[name],
             "alarms": node.alarms,
             "draining": node.is_draining,
+            "report_age_s": node.report_age_s,
+            "inferred": node.is_inferred,
             "parent_in_plan": node.parent is None or node.parent in self.inventory[name].parents,
         }
 
@@ -115,10 +137,13 @@ class FleetStatus:
 
     def search_nodes(self, text: str, limit: int) -> Table:
         text = text.strip().lower()
-        nodes = self.inventory.values()
         with contextlib.suppress(ValueError):
             text = parse_address(text)
-        matches = [node for node in nodes if text in node.name.lower() or text in node.address]
+        matches = list(
+            itertools.compress(
+                self.inventory.values(), [text in item for item in self.search_texts]
+            )
+        )
         exact_names = {node.name for node in matches if text in (node.name.lower(), node.address)}
         return self.describe_nodes([node.name for node in matches], limit, exact_names)
 
@@ -158,14 +183,7 @@ class FleetStatus:
             "draining": self.draining_names,
             "incident_count": len(self.incidents),
             "incidents": [
-                vars(incident)
-                | {
-                    "unlocked_radios": incident.unlocked_radios[:limit],
-                    "degraded_radios": incident.degraded_radios[:limit],
-                    "unlocked_radio_count": len(incident.unlocked_radios),
-                    "degraded_radio_count": len(incident.degraded_radios),
-                }
-                for incident in self.incidents[:limit]
+                describe_incident(incident, limit) for incident in self.incidents[:limit]
             ],
             "radios": {"count": radio_count, "nodes": list(map(self.describe_node, radio_names))},
         }
@@ -182,6 +200,22 @@ class FleetStatus:
                     for item in self.incidents
                 },
             ),
+            "confirmed_failure": (
+                "1 for a server that does not answer `serve`, although a parent of it does.",
+                {
+                    f'{{node="{item.node}"}}': 1
+                    for item in self.incidents
+                    if self.snapshot[item.node].is_confirmed
+                },
+            ),
+            "radio_alarms": (
+                "Radios that raise each alarm.",
+                {
+                    f'{{alarm="{name}"}}': count
+                    for name, count in self.radio_alarm_counts.items()
+                    if name.isidentifier()
+                },
+            ),
             "snapshot_age_seconds": (
                 "Age of the data of these metrics.",
                 {"": round(present_s - self.time_s)},
@@ -189,7 +223,7 @@ class FleetStatus:
             "incidents": ("Incidents of any severity.", {"": len(self.incidents)}),
             "unlocked_radios": (
                 "Radios that are down or not locked.",
-                {"": radio_counts.total() - radio_counts["locked"] - radio_counts["unmonitored"]},
+                {"": sum(radio_counts[state] for state in STATES if state not in STATE_RANKS)},
             ),
             "nodes": (
                 "Planned nodes by role and state.",
@@ -224,6 +258,8 @@ class FleetStatus:
                 text += f"\n  not locked: {format_names(incident.unlocked_radios)}"
             if incident.degraded_radios:
                 text += f"\n  locked, with a path lost: {format_names(incident.degraded_radios)}"
+            if incident.shifted_radios:
+                text += f"\n  out of phase: {format_names(incident.shifted_radios)}"
             descriptions.append(text)
         lines += [*truncate_lines(descriptions), ""]
         keys = ("name", "state", "margin_ns", "bound_ns", "parent")

@@ -1,6 +1,7 @@
 """Queries Prometheus in the background, so that a slow or hung one cannot block a request."""
 
 import functools
+import gc
 import math
 import threading
 import time
@@ -9,22 +10,25 @@ from concurrent.futures import Future, wait
 from typing import Any, NamedTuple
 
 from .alarm_cache import AlarmCache
+from .commissioning_state import CommissioningState
 from .files import InputError
 from .incidents import IncidentFinder
 from .plan import Plan, load_plan, read_plan_version
 from .prometheus_api import PrometheusClient
-from .snapshot import fetch_snapshot
 from .snapshot_cache import SnapshotCache
+from .snapshot_source import SnapshotSource
 from .status import FleetStatus
 
 HISTORY_DURATION_S = 3600
 # A request for the present starts a new snapshot once the last is older than the first age. Beyond
-# the second, the last one is outdated.
+# the second, or beyond three times the duration of its refresh, the last one is outdated.
 REFRESH_AGE_S = 2
 MAX_AGE_S = 8
 # Requests wait for a query only during this time after its start, however many of them there are.
 MAX_WAIT_S = 1.5
 STARTUP_WAIT_S = 5
+# Each refresh starts scrapes of the radios that have no report for this long.
+SCRAPE_DURATION_S = 1
 
 
 class Query:
@@ -81,15 +85,18 @@ class PlanState(NamedTuple):
     plan: Plan
     finder: IncidentFinder
     snapshots: SnapshotCache
+    source: SnapshotSource
 
 
 class StatusCache:
     """Follows a new plan in the same directory."""
 
-    def __init__(self, plan: Plan, client: PrometheusClient) -> None:
+    def __init__(self, plan: Plan, client: PrometheusClient, contacts_nodes: bool) -> None:
         self.client, self.plan_version = client, read_plan_version(plan.directory)
+        self.scrape_duration_s = SCRAPE_DURATION_S if contacts_nodes else None
         snapshots = SnapshotCache(list(plan.inventory), HISTORY_DURATION_S + MAX_AGE_S)
-        self.plan_state = PlanState(plan, IncidentFinder(plan), snapshots)
+        self.plan_state = self.create_plan_state(plan, snapshots)
+        self.max_age_s: float = MAX_AGE_S
         self.find_cached_status = functools.lru_cache(maxsize=4)(self.load_cached_status)
         self.past_statuses = QueryCache(client, self.fetch_past_status, size=4)
         self.alarms = AlarmCache(client)
@@ -98,34 +105,41 @@ class StatusCache:
         self.refresh = Query(client, self.refresh_status)
         wait([self.refresh.future], STARTUP_WAIT_S)
 
+    def create_plan_state(self, plan: Plan, snapshots: SnapshotCache) -> PlanState:
+        plan.state = CommissioningState(cooling_kelvin=plan.state.cooling_kelvin)  # Saves memory.
+        source = SnapshotSource(plan, self.client, self.scrape_duration_s)
+        state = PlanState(plan, IncidentFinder(plan), snapshots, source)
+        gc.freeze()  # A collection that visits a large plan would stop every request for seconds.
+        return state
+
     def reload_plan(self) -> None:
-        plan, _, snapshots = self.plan_state
+        plan, _, snapshots, _ = self.plan_state
         if (version := read_plan_version(plan.directory)) != self.plan_version:
             plan = load_plan(plan.directory)
             if (names := list(plan.inventory)) != snapshots.node_names:
                 snapshots = SnapshotCache(names, snapshots.retention_s)
-            self.plan_state = PlanState(plan, IncidentFinder(plan), snapshots)
+            self.plan_state = self.create_plan_state(plan, snapshots)
             self.plan_version = version
 
     def refresh_status(self) -> FleetStatus:
         self.reload_plan()
-        plan, finder, snapshots = self.plan_state
-        alarms, time_s = self.alarms.get_vector(), time.time()
-        snapshot = fetch_snapshot(self.client, plan.inventory, time_s, alarms)
+        plan, finder, snapshots, source = self.plan_state
+        snapshot, time_s = source.fetch_present_snapshot(self.alarms.get_vector())
+        status = FleetStatus(plan, finder, snapshot, time_s)
+        status.describe_fleet(1)  # Fills its caches, so that no request waits for that.
+        self.max_age_s = min(max(MAX_AGE_S, 3 * (time.time() - time_s)), 4 * MAX_AGE_S)
+        self.latest_status = status
         snapshots.add_snapshot(snapshot, time_s)
-        self.latest_status = FleetStatus(plan, finder, snapshot, time_s)
-        return self.latest_status
+        return status
 
     def load_cached_status(self, time_s: int) -> FleetStatus | None:
-        plan, finder, snapshots = self.plan_state
+        plan, finder, snapshots, _ = self.plan_state
         cached = snapshots.find_snapshot(time_s)
         return FleetStatus(plan, finder, *cached) if cached else None
 
     def fetch_past_status(self, time_s: int) -> FleetStatus:
-        plan, finder, _ = self.plan_state
-        return FleetStatus(
-            plan, finder, fetch_snapshot(self.client, plan.inventory, time_s), time_s
-        )
+        plan, finder, _, source = self.plan_state
+        return FleetStatus(plan, finder, source.fetch_recorded_snapshot(time_s), time_s)
 
     def get_past_status(self, time_s: int) -> FleetStatus:
         return self.find_cached_status(time_s) or self.past_statuses.get_result(time_s)
@@ -137,7 +151,7 @@ class StatusCache:
             age_s = abs(time.time() - status.time_s) if status else math.inf
             if age_s > REFRESH_AGE_S and self.refresh.future.done():
                 self.refresh = Query(self.client, self.refresh_status)
-        if status and age_s <= MAX_AGE_S:
+        if status and age_s <= self.max_age_s:
             return status, None
         try:
             return self.refresh.get_result(), None

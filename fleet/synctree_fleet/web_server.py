@@ -22,8 +22,8 @@ HISTORY_STEP_S = 10
 STEP_RANGE = f"[{HISTORY_STEP_S}s]"
 HISTORY_QUERIES = {
     "unlocked_radios": f"max(max_over_time(synctree_fleet_unlocked_radios{STEP_RANGE}))",
-    "unmonitored_nodes": "sum(max by (role) (max_over_time("
-    f'synctree_fleet_nodes{{state="unmonitored"}}{STEP_RANGE})))',
+    "unmonitored_nodes": "sum(max by (role, state) (max_over_time("
+    f'synctree_fleet_nodes{{state=~"stale|unmonitored"}}{STEP_RANGE})))',
     "incidents": f"max(max_over_time(synctree_fleet_incidents{STEP_RANGE}))",
 }
 LIST_LIMIT = 200
@@ -37,9 +37,11 @@ def parse_integer_argument(name: str, maximum: int) -> int | None:
     return None if text is None else int(text)
 
 
-def create_application(plan: Plan, client: PrometheusClient, notices: Sequence[str]) -> flask.Flask:
+def create_application(
+    plan: Plan, client: PrometheusClient, notices: Sequence[str], contacts_nodes: bool
+) -> flask.Flask:
     application = flask.Flask(__name__, static_folder=DATA_DIRECTORY / "page", static_url_path="")
-    cache = StatusCache(plan, client)
+    cache = StatusCache(plan, client, contacts_nodes)
 
     @application.get("/")
     def get_page() -> flask.Response:
@@ -97,11 +99,15 @@ def create_application(plan: Plan, client: PrometheusClient, notices: Sequence[s
 
 
 def create_server(
-    plan: Plan, client: PrometheusClient, listen_address: str, notices: Sequence[str] = ()
+    plan: Plan,
+    client: PrometheusClient,
+    listen_address: str,
+    notices: Sequence[str] = (),
+    contacts_nodes: bool = True,
 ) -> waitress.server.BaseWSGIServer | waitress.server.MultiSocketServer:
     # waitress would log each request that waits for a thread.
     logging.getLogger("waitress.queue").setLevel(logging.ERROR)
-    application = create_application(plan, client, notices)
+    application = create_application(plan, client, notices, contacts_nodes)
     try:
         return waitress.server.create_server(
             application, listen=listen_address, threads=THREAD_COUNT

@@ -2,10 +2,11 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered_map.hpp>
+#include <boost/container_hash/hash.hpp>
 #include <functional>
 #include <mutex>
 #include <string>
+#include <unordered_map>
 
 #include "telemetry/report.hpp"
 
@@ -44,9 +45,10 @@ class ReportStore {
                      const std::function<void(const StoredReport&)>& visitor) const;
 
  private:
+  using Key = std::pair<IpAddress, ClockIdentity>;
   struct Shard {
     std::mutex mutex;
-    boost::unordered_map<std::pair<IpAddress, ClockIdentity>, StoredReport> reports;
+    std::unordered_map<Key, StoredReport, boost::hash<Key>> reports;
     MonotonicTime next_expiry_time = MonotonicTime::min();
   };
 

@@ -168,7 +168,13 @@ class RecordedFleet:
     def start_server(self):
         """Returns the address on whose PAGE_PORT `synctree-fleet serve` listens."""
         address = allocate_address()
-        options = ["--prometheus", self.url, "--listen", f"{address}:{PAGE_PORT}"]
+        options = [
+            "--prometheus",
+            self.url,
+            "--listen",
+            f"{address}:{PAGE_PORT}",
+            "--prometheus-only",
+        ]
         self.server = self.network.start_process(
             SYNCTREE_FLEET, "serve", self.directory / "plan", *options, stdout=subprocess.PIPE
         )
@@ -177,6 +183,7 @@ class RecordedFleet:
 
     def run_fleet(self, command, *options, expected_status=1):
         arguments = [SYNCTREE_FLEET, command, "plan", "--prometheus", self.url, *options]
+        arguments.append("--prometheus-only")  # The inventory's addresses are not on this host.
         result = run_command(*arguments, cwd=self.directory, expected_status=expected_status)
         assert "Traceback" not in result.stderr
         return result.stdout + result.stderr

@@ -65,7 +65,7 @@ def test_failed_write_leaves_the_old_plan_or_the_new_one(network, command, syste
 
     shutil.copytree(directory / "plan", directory / "initial")
     expected = [commission_and_read()]
-    arguments = ["commission", "plan", "--prometheus", fleet.url]
+    arguments = ["commission", "plan", "--prometheus", fleet.url, "--prometheus-only"]
     if command == "plan":
         shutil.copytree(directory / "plan", directory / "initial", dirs_exist_ok=True)
         fleet.run_plan(INVENTORY + SWITCHED_ROW, "[link.switched]", "--cooling-kelvin=10")
@@ -91,7 +91,7 @@ def test_plan_is_refused_during_a_rollout_but_status_is_not(network):
     fleet = RecordedFleet(network, INVENTORY)
     fleet.start_prometheus(range(-5, 120))
     plan = shlex.join([str(SYNCTREE_FLEET), *PLAN_ARGUMENTS, "--cooling-kelvin=60"])
-    status = shlex.join([str(SYNCTREE_FLEET), "status", "plan", "--prometheus", fleet.url])
+    status = shlex.join([str(SYNCTREE_FLEET), "status", "plan", "--prometheus", fleet.url, "--prometheus-only"])
     command = f"{plan}; [ $? = 2 ] && {status}"
     output = fleet.run_fleet("commission", "--apply", command, "--timeout-s=0")
     assert "another plan, commission or apply is using plan" in output

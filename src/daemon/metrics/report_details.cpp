@@ -67,7 +67,7 @@ Section encode_node_section(std::uint32_t generation, const DaemonConfig& config
   const ConfigDigest& digest = config.digest;
   const auto& authentication = config.node.port.authentication;
   BodyWriter writer;
-  writer.write_endpoint(config.runtime.bind_endpoint);
+  writer.write_value(config.runtime.bind_endpoint.event_port);
   for (const auto* digits :
        {&digest.digest, &digest.restart_digest, &digest.clients_digest, &digest.paths_digest})
     writer.write_hexadecimal(*digits);

@@ -1,0 +1,230 @@
+"""Attributes the disagreement of a client's parents to a server or to the client's links.
+
+A server can be out of phase within its declared limits, as behind an asymmetric link. It cannot
+measure that itself, but each client that has another parent does.
+"""
+
+import itertools
+import math
+import statistics
+from collections import defaultdict
+
+from .inventory import index_clients
+from .plan import Plan
+from .snapshot import PhaseFault, Snapshot
+from .text_format import format_count, format_names
+
+# The share of the phase budget by which two parents may differ: 1.5 µs by default.
+MAX_DIFFERENCE_RATIO = 0.3
+
+# A client's name, the names of its sources, and its bound followed by their offsets or NaN.
+Comparison = tuple[str, tuple[str, ...], tuple[float, ...]]
+# By two servers in sorted order and by client: the first's time minus the second's.
+Differences = dict[tuple[str, str], dict[str, float]]
+
+
+def format_microseconds(value_ns: float) -> str:
+    return f"{abs(value_ns) / 1000:,.1f} µs"
+
+
+class PhaseAnalyzer:
+    def __init__(self, plan: Plan) -> None:
+        self.inventory, self.clients = plan.inventory, index_clients(plan.inventory)
+        self.max_difference_ns = MAX_DIFFERENCE_RATIO * plan.classes.phase_budget_ns
+
+    def compute_differences(self, comparisons: list[Comparison]) -> Differences:
+        differences: Differences = defaultdict(dict)
+        for client, names, values in comparisons:
+            offsets_ns = sorted(zip(names, values[1:]))
+            for (first, first_ns), (second, second_ns) in itertools.combinations(offsets_ns, 2):
+                if math.isfinite(difference_ns := first_ns - second_ns):
+                    differences[first, second][client] = difference_ns
+        return {
+            pair: values
+            for pair, values in differences.items()
+            if pair[0] != pair[1] and pair[0] in self.clients and pair[1] in self.clients
+        }
+
+    def select_disagreements(self, comparisons: list[Comparison]) -> list[Comparison]:
+        limit_ns = self.max_difference_ns
+        # Two parents are the usual case, and need no sorting. NaN fails each comparison.
+        return [
+            item
+            for item in comparisons
+            if len(values := item[2]) > 3 or abs(values[1] - values[2]) > limit_ns
+            if any(abs(a - b) > limit_ns for a, b in itertools.combinations(values[1:], 2))
+        ]
+
+    def list_chain(self, name: str, snapshot: Snapshot) -> list[str]:
+        """Returns the server and the active parents above it."""
+        chain = [name]
+        while (parent := snapshot[chain[-1]].parent) in self.clients and parent not in chain:
+            chain.append(str(parent))
+        return chain
+
+    def collect_followers(self, name: str, snapshot: Snapshot) -> set[str]:
+        """Returns the server and every node whose active chain passes it."""
+        names, stack = {name}, [name]
+        while stack:
+            for client in self.clients.get(parent := stack.pop(), ()):
+                if snapshot[client.name].parent == parent and client.name not in names:
+                    names.add(client.name)
+                    stack.append(client.name)
+        return names
+
+    def find_faults(
+        self, comparisons: list[Comparison], snapshot: Snapshot
+    ) -> dict[str, PhaseFault]:
+        """Returns a fault for each cause, by the name of the node that it concerns."""
+        if not (disagreements := self.select_disagreements(comparisons)):
+            return {}
+        # Only the servers in dispute, and those that they are compared with, need evidence.
+        names = set().union(*(item[1] for item in disagreements))
+        for _ in range(2):
+            groups = {item[1] for item in comparisons if not names.isdisjoint(item[1])}
+            names = names.union(*groups)
+        differences = self.compute_differences([item for item in comparisons if item[1] in groups])
+        return Attribution(self, differences, snapshot).find_faults()
+
+
+class Attribution:
+    def __init__(self, analyzer: PhaseAnalyzer, differences: Differences, snapshot: Snapshot):
+        self.analyzer, self.differences, self.snapshot = analyzer, differences, snapshot
+        self.inventory, self.limit_ns = analyzer.inventory, analyzer.max_difference_ns
+        # By both servers, where most of at least two clients see a difference.
+        self.disputes: dict[str, dict[str, float]] = defaultdict(dict)
+        self.agreements: dict[str, set[str]] = defaultdict(set)
+        for (first, second), values in differences.items():
+            medians_ns = [
+                median(values.values())
+                for median in (statistics.median_low, statistics.median_high)
+            ]
+            if max(-medians_ns[0], medians_ns[1]) <= self.limit_ns:
+                self.agreements[first].add(second)
+                self.agreements[second].add(first)
+            elif len(values) > 1 and (
+                medians_ns[0] > self.limit_ns or medians_ns[1] < -self.limit_ns
+            ):
+                difference_ns = statistics.fmean(medians_ns)
+                self.disputes[first][second] = difference_ns
+                self.disputes[second][first] = -difference_ns
+        self.group_sizes: dict[str, int] = {}
+
+    def get_group_size(self, name: str) -> int:
+        """Returns the number of servers that agree with `name`, directly or through others."""
+        if name not in self.group_sizes:
+            names, stack = {name}, [name]
+            while stack:
+                added_names = self.agreements.get(stack.pop(), set()) - names
+                names |= added_names
+                stack += added_names
+            self.group_sizes |= dict.fromkeys(names, len(names))
+        return self.group_sizes[name]
+
+    def rank_suspicion(self, name: str, other: str) -> tuple[bool, bool, int, int]:
+        """Of two servers in dispute, the one with the higher rank is out of phase."""
+        bound_ns = self.snapshot[name].bound_ns
+        # A server's error is within its bound, so a narrow one proves that the other has the most.
+        can_explain = bound_ns is None or 2 * bound_ns >= abs(self.disputes[name][other])
+        sees_difference = any(
+            abs(self.differences.get(pair, {}).get(name, 0)) > self.limit_ns
+            for pair in itertools.combinations(sorted(self.inventory[name].parents), 2)
+        )
+        return can_explain, sees_difference, -self.get_group_size(name), len(self.disputes[name])
+
+    def select_suspects(self) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
+        """Returns each server that is out of phase with its opponents, and the undecided ones."""
+        suspects, ties = defaultdict(list), defaultdict(list)
+        for name, others in self.disputes.items():
+            for other in others:
+                rank, other_rank = self.rank_suspicion(name, other), self.rank_suspicion(
+                    other, name
+                )
+                if rank > other_rank:
+                    suspects[name].append(other)
+                elif rank == other_rank and name < other:
+                    ties[name].append(other)
+        return suspects, ties
+
+    def find_cause(self, name: str, suspects: dict[str, list[str]], sound_names: set[str]) -> str:
+        """Returns the highest suspect that `name` takes time from, or the top of its subtree."""
+        visited_names = {name}
+        while True:
+            active_name = self.snapshot[name].parent
+            parents = [item for item in self.inventory[name].parents if item in suspects]
+            if active_name in self.analyzer.clients and active_name not in sound_names:
+                parents.append(str(active_name))
+            if not (parents := [item for item in parents if item not in visited_names]):
+                return name
+            visited_names.add(name := parents[0])
+
+    def group_suspects(self, suspects: dict[str, list[str]]) -> dict[str, list[str]]:
+        """Returns the suspects by their lowest common cause."""
+        list_chain = self.analyzer.list_chain
+        opponents = set().union(*suspects.values()) - suspects.keys()
+        sound_names = set().union(*(list_chain(name, self.snapshot) for name in opponents))
+        groups = defaultdict(list)
+        for name in sorted(suspects):
+            groups[self.find_cause(name, suspects, sound_names)].append(name)
+        causes = {}
+        for top_name, names in groups.items():
+            chains = [list_chain(name, self.snapshot) for name in names]
+            common = [item for item in chains[0] if all(item in chain for chain in chains)]
+            below_top = common[: common.index(top_name)] if top_name in common else []
+            causes[below_top[0] if below_top and top_name not in names else top_name] = names
+        return causes
+
+    def list_witnesses(self, name: str, others: list[str]) -> set[str]:
+        pairs = ((min(name, other), max(name, other)) for other in others)
+        return set().union(*(self.differences[pair] for pair in pairs))
+
+    def list_radios(self, names: set[str]) -> tuple[str, ...]:
+        return tuple(sorted(name for name in names if self.inventory[name].role == "radio"))
+
+    def find_faults(self) -> dict[str, PhaseFault]:
+        faults, explained_names = {}, set()
+        suspects, ties = self.select_suspects()
+        for cause, names in self.group_suspects(suspects).items():
+            witnesses = set().union(*(self.list_witnesses(name, suspects[name]) for name in names))
+            evidence = [cause] if cause in suspects else names
+            others = sorted(set().union(*map(suspects.__getitem__, evidence)))
+            values_ns = [
+                self.disputes[name][other] for name in evidence for other in suspects[name]
+            ]
+            difference_ns = statistics.median_high(values_ns)
+            members = witnesses.union(
+                *(self.analyzer.collect_followers(name, self.snapshot) for name in {cause, *names})
+            )
+            explained_names |= members
+            faults[cause] = PhaseFault(
+                f"is {format_microseconds(difference_ns)} "
+                f"{'ahead of' if difference_ns > 0 else 'behind'} {format_names(others)}, as "
+                f"{format_count(len(witnesses), 'client')} of both measure",
+                self.list_radios(members),
+            )
+        for name, others in ties.items():
+            if others := [] if name in explained_names else sorted(set(others) - explained_names):
+                members = self.list_witnesses(name, others).union(
+                    *(
+                        self.analyzer.collect_followers(item, self.snapshot)
+                        for item in (name, *others)
+                    )
+                )
+                explained_names |= members
+                faults[name] = PhaseFault(
+                    f"differs by {format_microseconds(self.disputes[name][others[0]])} from "
+                    f"{format_names(others)}, and no other server shows which is out of phase",
+                    self.list_radios(members),
+                )
+        for (first, second), values in self.differences.items():
+            if second in self.disputes.get(first, ()) or {first, second} & explained_names:
+                continue
+            for client, difference_ns in values.items():
+                if abs(difference_ns) > self.limit_ns and client not in explained_names:
+                    faults[client] = PhaseFault(
+                        f"measures {format_microseconds(difference_ns)} between {first} and "
+                        f"{second}, which their other clients do not confirm; check the asymmetry "
+                        "of its links",
+                        self.list_radios(self.analyzer.collect_followers(client, self.snapshot)),
+                    )
+        return faults
