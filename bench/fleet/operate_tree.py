@@ -44,7 +44,9 @@ def wait_until(condition: Callable[[], object], description: str) -> None:
 
 
 class Tree:
-    def __init__(self, directory: Path, relay_count: int, radio_count: int, programs: Path) -> None:
+    def __init__(
+        self, directory: Path, relay_count: int, radio_count: int, programs: Path = PREFIX / "bin"
+    ) -> None:
         self.directory, self.hosts, self.programs = directory, directory / "hosts", programs
         self.hosts.mkdir(parents=True)
         (self.hosts / "commands.log").touch()

@@ -1,210 +1,218 @@
-"""Times the fleet page on a real Prometheus that holds the series of carrier's 30,402 nodes.
+"""Times the page, the alerts and `commission` for a large fleet of mock relays.
 
-A mock serves, for each node, every series of a real daemon, in shards of 200 nodes. One relay then
-fails with all that depends on it. The last line is JSON. Run it through `./run bench fleet page`.
+Prometheus, `serve` and `commission` are real, and run on the first `--cores` cores that this process
+may use. The mock takes the others. The last line is JSON. Run it through `./run bench fleet page`.
 """
 
 import argparse
-import functools
-import http.server
 import json
+import os
 import random
+import resource
 import statistics
-import tempfile
+import subprocess
+import sys
 import threading
 import time
 import urllib.error
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
-import yaml
-from synctree_fleet.incidents import IncidentFinder
 from synctree_fleet.installation import DATA_DIRECTORY
-from synctree_fleet.lab_fleet import run_lab_fleet, run_process, wait_for_log
-from synctree_fleet.plan import Plan, create_plan
-from synctree_fleet.plan_output import write_plan
-from synctree_fleet.prometheus_config import SCRAPE_INTERVAL_S, format_prometheus_config
+from synctree_fleet.lab_fleet import run_process, wait_for_log
+from synctree_fleet.plan import load_plan
 
-from make_inventory import format_inventory
+from mock_servers import MockFleet
+from operate_tree import Tree
+from plan_latency import list_rows
 
-CARRIER_PATH = Path(__file__).resolve().parents[2] / "scenarios/carrier.toml"
-SHARD_SIZE = 200
-FAILED_RELAY = "relay-1-0"
+PAGE_URL, PROMETHEUS_URL = "http://127.0.0.1:9320", "http://127.0.0.1:9090"
+VIEWER_COUNT = 3
+TIMEOUT_S = 180
 
 
-def fetch_text(url: str) -> str:
-    """Repeats the request while the server still queries Prometheus, as the page does."""
-    deadline_s = time.monotonic() + 60
-    while True:
+def fetch_json(url: str) -> Any:
+    with urllib.request.urlopen(url, timeout=60) as response:
+        return json.load(response)
+
+
+def wait_until(condition: Callable[[], object], description: str) -> float:
+    """Returns the seconds that it waited."""
+    start_s = time.monotonic()
+    while time.monotonic() - start_s < TIMEOUT_S:
         try:
-            with urllib.request.urlopen(url, timeout=60) as response:
-                return response.read().decode()
-        except urllib.error.HTTPError as error:
-            if error.code != 503 or time.monotonic() > deadline_s:
-                raise
-            time.sleep(0.1)
+            if condition():
+                return round(time.monotonic() - start_s, 1)
+        except urllib.error.URLError:
+            pass
+        time.sleep(0.25)
+    sys.exit(f"timed out after {TIMEOUT_S} s: {description}")
 
 
-def record_series(directory: Path) -> list[str]:
-    """Returns the lines of a locked radio's metrics, with those of only one of its parents."""
-    samples = DATA_DIRECTORY / "samples"
-    plan = create_plan(samples / "inventory.csv", samples / "classes.toml", directory)
-    with run_lab_fleet(plan, [], None, 2) as fleet:
-        while not fleet.client.query_vector('synctree_state{node="hill-radio-1"}==1', time.time()):
-            time.sleep(1)
-        address = plan.inventory["hill-radio-1"].address
-        lines = fetch_text(f"http://{address}:{plan.metrics_port}/metrics").splitlines()
-    replaced = ("#", "synctree_info", "synctree_state", "synctree_bound", "synctree_source_info")
-    kept_lines = [line for line in lines if not line.startswith(replaced)]
-    return [line if "{" in line else line.replace(" ", "{} ") for line in kept_lines]
+def record_relay_metrics(directory: Path) -> str:
+    """Returns a scrape of a real relay with two parents and two radios."""
+    tree = Tree(directory, 2, 2)
+    tree.run_plan()
+    tree.start_apply(tree.command).wait()
+    tree.wait_for_redundancy()
+    time.sleep(2)
+    address = load_plan(directory / "plan").inventory["relay-0"].management_address
+    with urllib.request.urlopen(f"http://{address}:9319/metrics") as response:
+        text = response.read().decode()
+    for path in tree.hosts.glob("*/pid"):
+        os.kill(int(path.read_text()), 15)
+    return text
 
 
-class MockFleet:
-    def __init__(self, plan: Plan, recorded_lines: list[str]) -> None:
-        self.nodes = list(plan.inventory.values())
-        self.paths = IncidentFinder(plan).planned_paths
-        self.source_text = "\n".join(line for line in recorded_lines if '"hill"' in line)
-        self.node_text = "\n".join(line for line in recorded_lines if '"hill"' not in line)
-        self.failed_name = ""
-
-    @functools.cache
-    def format_shard(self, shard_index: int, failed_name: str) -> bytes:
-        texts = []
-        for node in self.nodes[shard_index * SHARD_SIZE : (shard_index + 1) * SHARD_SIZE]:
-            path = self.paths[node.name]
-            reason = "stale_chain" if failed_name in path else ""
-            lines = [
-                f'synctree_info{{role="{node.role}",parent="{"".join(path[:1])}",'
-                f'reason="{reason}"}} 1',
-                f"synctree_state{{}} {2 if reason else 1}",
-                f"synctree_bound_seconds{{}} {random.uniform(3e-7, 2e-6)}",
-                "up{} 1",
-                self.node_text,
-            ]
-            for parent in node.parents:
-                is_impaired = failed_name in (parent, *self.paths[parent])
-                condition = "stale_chain" if is_impaired else "usable"
-                lines.append(f'synctree_source_info{{name="{parent}",condition="{condition}"}} 1')
-                lines.append(self.source_text.replace('"hill"', f'"{parent}"'))
-            text = "up{} 0" if node.name == failed_name else "\n".join(lines)
-            texts.append(
-                text.replace("{", f'{{node="{node.name}",planned_role="{node.role}",') + "\n"
-            )
-        return "".join(texts).encode()
-
-    def start_server(self, address: str) -> list[dict[str, object]]:
-        """Returns the scrape targets."""
-        fleet = self
-
-        class Handler(http.server.BaseHTTPRequestHandler):
-            def do_GET(self) -> None:
-                self.send_response_only(200)
-                self.end_headers()
-                self.wfile.write(fleet.format_shard(int(self.path[1:]), fleet.failed_name))
-
-        shard_indices = range(len(self.nodes) // SHARD_SIZE + 1)
-        for index in shard_indices:
-            for failed_name in ("", FAILED_RELAY):
-                self.format_shard(index, failed_name)
-        server = http.server.ThreadingHTTPServer((address, 0), Handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        endpoints = [f"{address}:{server.server_port}"]
-        return [
-            {"targets": endpoints, "labels": {"__metrics_path__": f"/{key}", "instance": str(key)}}
-            for key in shard_indices
-        ]
+def list_alerts() -> list[str]:
+    alerts = fetch_json(f"{PROMETHEUS_URL}/api/v1/alerts")["data"]["alerts"]
+    labels = [alert["labels"] for alert in alerts if alert["state"] == "firing"]
+    return [item.get("node", item["alertname"]) for item in labels]
 
 
-def measure_page(fleet: MockFleet, page_url: str, prometheus_url: str) -> dict[str, object]:
-    latencies_s = []
+def is_healthy() -> bool:
+    status = fetch_json(f"{PAGE_URL}/api/status")
+    return not (status["unmonitored_count"] or status["incident_count"] or list_alerts())
 
-    def fetch_status(query: str = "") -> dict:
-        time.sleep(2)
+
+class Viewers:
+    """Each asks for the page's data or for one radio, twice a second."""
+
+    def __init__(self, radio_count: int) -> None:
+        self.radio_count, self.outdated_count = radio_count, 0
+        self.latencies_s: list[float] = []
+        self.stop_event = threading.Event()
+        self.threads = [threading.Thread(target=self.view_page) for _ in range(VIEWER_COUNT)]
+
+    def view_page(self) -> None:
+        while not self.stop_event.wait(random.random()):
+            name = f"radio-{random.randrange(self.radio_count)}"
+            query, start_s = random.choice(["", f"node={name}", f"search={name}"]), time.monotonic()
+            try:
+                is_outdated = fetch_json(f"{PAGE_URL}/api/status?{query}")["outdated_cause"]
+            except OSError:
+                is_outdated = True
+            self.outdated_count += bool(is_outdated)
+            self.latencies_s.append(time.monotonic() - start_s)
+
+    def summarize_latencies(self) -> dict[str, float]:
+        return {
+            "request_count": len(self.latencies_s),
+            "outdated_count": self.outdated_count,
+            "median_latency_s": round(statistics.median(self.latencies_s), 3),
+            "p99_latency_s": round(statistics.quantiles(self.latencies_s, n=100)[98], 3),
+            "max_latency_s": round(max(self.latencies_s), 3),
+        }
+
+
+def measure_alerts(fleet: MockFleet, failure_count: int) -> dict[str, Any]:
+    """Every second failed relay hangs. The last fault is a relay that is 3.8 µs out of phase."""
+    relay_names = [name for name in fleet.clients if fleet.inventory[name].parents]
+    *names, shifted_name = random.sample(relay_names, failure_count + 1)
+    delays_s, wrong_alerts = [], []
+    for index, name in enumerate(names):
+        time.sleep(random.uniform(0, 5))
         start_s = time.monotonic()
-        status = json.loads(fetch_text(f"{page_url}/api/status?{query}"))
-        latencies_s.append(time.monotonic() - start_s)
-        return status
-
-    def list_alerted_nodes() -> list[str]:
-        alerts = json.loads(fetch_text(f"{prometheus_url}/api/v1/alerts"))["data"]["alerts"]
-        return [alert["labels"].get("node") for alert in alerts if alert["state"] == "firing"]
-
-    while fetch_status()["unmonitored_count"]:
-        pass
-    time.sleep(3 * SCRAPE_INTERVAL_S)
-    latencies_s.clear()
-    for _ in range(10):
-        assert fetch_status()["incidents"] == []
-    fleet.failed_name, failure_s = FAILED_RELAY, time.monotonic()
-    while [incident["node"] for incident in fetch_status()["incidents"]] != [FAILED_RELAY]:
-        pass
-    named_s = time.monotonic() - failure_s
-    while FAILED_RELAY not in list_alerted_nodes():
-        fetch_status()
-    alerted_s = time.monotonic() - failure_s
-    (incident,) = fetch_status()["incidents"]
-    head = json.loads(fetch_text(f"{prometheus_url}/api/v1/status/tsdb"))["data"]["headStats"]
-    return {
-        "series_count": head["numSeries"],
-        "median_latency_s": round(statistics.median(latencies_s), 2),
-        "max_latency_s": round(max(latencies_s), 2),
-        "cause_named_s": round(named_s, 1),
-        "alerted_s": round(alerted_s, 1),
-        "alerted_nodes": list_alerted_nodes(),
-        "unlocked_radio_count": incident["unlocked_radio_count"],
-    }
+        fleet.failed_names, fleet.hung_names = {name}, {name} if index % 2 else set()
+        fleet.update_nodes([name])
+        wait_until(list_alerts, f"the failure of {name} raises an alert")
+        delays_s.append(round(time.monotonic() - start_s, 1))
+        time.sleep(5)
+        wrong_alerts += [] if (alerts := list_alerts()) == [name] else [alerts]
+        fleet.failed_names, fleet.hung_names = set(), set()
+        fleet.update_nodes([name])
+        wait_until(is_healthy, f"the alert of {name} ends")
+        print(f"{name}: alerted after {delays_s[-1]} s", flush=True)
+    fleet.shifts_ns[shifted_name] = 3800
+    fleet.update_nodes([shifted_name])
+    phase_s = wait_until(list_alerts, f"the phase of {shifted_name} raises an alert")
+    wrong_alerts += [] if (alerts := list_alerts()) == [shifted_name] else [alerts]
+    fleet.shifts_ns.clear()
+    fleet.update_nodes([shifted_name])
+    return {"alert_delays_s": delays_s, "phase_alert_s": phase_s, "wrong_alerts": wrong_alerts}
 
 
-def measure_past_latencies_s(page_url: str) -> list[float]:
-    """Times both requests of the page for 10 distinct moments, before and after the failure."""
-    latencies_s, end_s = [], int(time.time())
-    for time_s in range(end_s - 70, end_s, 7):
+def read_peak_memory_gib(process: subprocess.Popen[bytes]) -> float:
+    text = Path(f"/proc/{process.pid}/status").read_text()
+    return round(int(text.partition("VmHWM:")[2].split()[0]) / 2**20, 2)
+
+
+def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
+    directory, cores = arguments.output, sorted(os.sched_getaffinity(0))
+    prefix = ["taskset", "--cpu-list", ",".join(map(str, cores[: arguments.cores]))]
+    results: dict[str, Any] = {}
+
+    def time_command(name: str, *options: str) -> None:
         start_s = time.monotonic()
-        status = json.loads(fetch_text(f"{page_url}/api/status?time={time_s}"))
-        fetch_text(f"{page_url}/api/history")
-        latencies_s.append(round(time.monotonic() - start_s, 2))
-        assert status["state_counts"]["radio"]["locked"] > 0
-        time.sleep(1)
-    return latencies_s
+        command = [*prefix, "synctree-fleet", name, *options]
+        result = subprocess.run(command, cwd=directory, stdout=subprocess.PIPE, text=True)
+        results[f"{name}_s"] = round(time.monotonic() - start_s, 1)
+        print(
+            *result.stdout.splitlines()[:6],
+            f"{name}: {results[f'{name}_s']} s",
+            sep="\n",
+            flush=True,
+        )
+        if result.returncode > (name == "plan"):
+            sys.exit(f"{name} exited with status {result.returncode}")
 
-
-def run_benchmark(directory: Path, radio_scale: float) -> None:
-    (directory / "inventory.csv").write_text(format_inventory(CARRIER_PATH, radio_scale))
-    plan = create_plan(directory / "inventory.csv", CARRIER_PATH, directory)
-    write_plan(plan)
-    fleet = MockFleet(plan, record_series(directory / "sample"))
-    address = f"127.{random.randint(128, 254)}.{random.randint(0, 255)}.1"
-    page_endpoint, prometheus_endpoint = f"{address}:9320", f"{address}:9321"
-    (directory / "prometheus/targets.json").write_text(json.dumps(fleet.start_server(address)))
-    config_path = directory / "prometheus/prometheus.yml"
-    config = yaml.safe_load(format_prometheus_config(page_endpoint))
-    config["scrape_configs"][0]["honor_labels"] = True
-    config_path.write_text(yaml.safe_dump(config))
-    command = [
-        "prometheus",
-        f"--config.file={config_path}",
-        f"--storage.tsdb.path={directory}/data",
+    relay_metrics = record_relay_metrics(directory / "sample")
+    rows = [
+        "name,role,parents,oscillator,link,address",
+        *list_rows(arguments.relays, arguments.radios),
     ]
-    command.append(f"--web.listen-address={prometheus_endpoint}")
-    with run_process(command, directory / "prometheus.log") as prometheus:
-        wait_for_log(prometheus, directory / "prometheus.log", "Server is ready")
-        prometheus_url = f"http://{prometheus_endpoint}"
-        command = ["synctree-fleet", "serve", str(directory), f"--listen={page_endpoint}"]
-        command.append(f"--prometheus={prometheus_url}")
-        page_url = f"http://{page_endpoint}"
-        with run_process(command, directory / "serve.log") as server:
-            print(wait_for_log(server, directory / "serve.log", "Page: .*")[0], flush=True)
-            results = measure_page(fleet, page_url, prometheus_url)
-            results["past_latencies_s"] = measure_past_latencies_s(page_url)
-        # A restart empties the snapshot cache.
-        with run_process(command, directory / "restart.log") as server:
-            wait_for_log(server, directory / "restart.log", "Page: .*")
-            results["cold_past_latencies_s"] = measure_past_latencies_s(page_url)
+    (directory / "inventory.csv").write_text("\n".join(rows))
+    classes_option = f"--classes={DATA_DIRECTORY}/samples/classes.toml"
+    time_command("plan", "inventory.csv", classes_option, "--output=plan")
+    os.sched_setaffinity(0, cores[arguments.cores :] or cores)
+    fleet = MockFleet(load_plan(directory / "plan"), relay_metrics)
+    fleet.prepare_details()
+    fleet.start_servers()
+    command = [*prefix, "prometheus", f"--config.file={directory}/plan/prometheus/prometheus.yml"]
+    command += [f"--storage.tsdb.path={directory}/data", "--web.listen-address=127.0.0.1:9090"]
+    with (
+        run_process(command, directory / "prometheus.log") as prometheus,
+        run_process(
+            [*prefix, "synctree-fleet", "serve", f"{directory}/plan"], directory / "serve.log"
+        ) as server,
+    ):
+        wait_for_log(server, directory / "serve.log", "Page: ")
+        wait_until(is_healthy, "every node is monitored")
+        time_command("status", "plan")
+        time.sleep(arguments.soak_s)
+        viewers = Viewers(arguments.radios)
+        for thread in viewers.threads:
+            thread.start()
+        try:
+            results |= measure_alerts(fleet, arguments.failures)
+        finally:
+            viewers.stop_event.set()
+        results |= viewers.summarize_latencies()
+        head = fetch_json(f"{PROMETHEUS_URL}/api/v1/status/tsdb")["data"]["headStats"]
+        results["series_count"] = head["numSeries"]
+        results["prometheus_gib"] = read_peak_memory_gib(prometheus)
+        results["serve_gib"] = read_peak_memory_gib(server)
+        print(json.dumps(results), flush=True)
+        time_command("commission", "plan")
+    return results
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--relays", type=int, default=4000)
+    parser.add_argument("--radios", type=int, default=300_000)
+    parser.add_argument("--cores", type=int, default=8)
+    parser.add_argument("--failures", type=int, default=5)
+    parser.add_argument("--soak-s", type=int, default=0, help="a wait before the first failure")
+    parser.add_argument("--output", type=Path, required=True, help="a new directory")
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    results = run_benchmark(parser.parse_args())
     print(json.dumps(results))
+    return 1 if results["wrong_alerts"] else 0
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--radio-scale", type=float, default=1)
-    with tempfile.TemporaryDirectory(prefix="synctree-fleet-") as temporary_directory:
-        run_benchmark(Path(temporary_directory), parser.parse_args().radio_scale)
+    sys.exit(main())

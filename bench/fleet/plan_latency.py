@@ -21,7 +21,7 @@ from synctree_fleet.plan_output import write_plan
 from synctree_fleet.premises import compute_premises
 
 RELAY_FAN_OUT = 4
-FIRST_ADDRESS = ipaddress.ip_address("10.0.0.1")
+FIRST_ADDRESS = ipaddress.ip_address("127.16.0.1")
 
 
 def list_rows(relay_count: int, radio_count: int) -> list[str]:
@@ -81,7 +81,7 @@ def main() -> int:
     for index, prefix in enumerate(("", "commissioned_")):
         if prefix:
             record_surveys(directory / "plan")
-        rows.append(f"new-{index},radio,relay-0 relay-1,tcxo,access,10.255.0.{index + 1}")
+        rows.append(f"new-{index},radio,relay-0 relay-1,tcxo,access,127.15.0.{index + 1}")
         time_plan(f"{prefix}new_row")
         rows[-1] = rows[-1].replace("relay-1", "relay-2")
         time_plan(f"{prefix}moved_radio")

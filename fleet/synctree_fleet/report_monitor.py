@@ -223,7 +223,11 @@ class ReportMonitor:
         time_s = time.time()
         tables = fetch_tables(self.plan, self.server_names.values(), "/reports", REQUEST_TIMEOUT_S)
         # One lost connection must not raise an alert.
-        names = [name for name, start_s in self.failure_times_s.items() if start_s == math.inf and name not in tables]
+        names = [
+            name
+            for name, start_s in self.failure_times_s.items()
+            if start_s == math.inf and name not in tables
+        ]
         tables |= fetch_tables(self.plan, names, "/reports", REQUEST_TIMEOUT_S)
         # If no server answers, this host is the likelier cause.
         if tables:
