@@ -34,7 +34,7 @@ MODELLED_PATTERN = re.compile(
 )
 
 
-def format_line(name: str, value: float, **labels: object) -> str:
+def format_line(name: str, value: float, /, **labels: object) -> str:
     text = ",".join(f'{key}="{label}"' for key, label in labels.items() if label is not None)
     return f"synctree_{name}{{{text}}} {value}\n"
 

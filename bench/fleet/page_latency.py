@@ -1,7 +1,7 @@
 """Times the page, the alerts and `commission` for a large fleet of mock relays.
 
-Prometheus, `serve` and `commission` are real, and run on the first `--cores` cores that this process
-may use. The mock takes the others. The last line is JSON. Run it through `./run bench fleet page`.
+Prometheus, `serve` and `commission` are real, and run on the first `--cores` of the allowed
+cores. The mock takes the others. The last line is JSON. Run it through `./run bench fleet page`.
 """
 
 import argparse

@@ -134,7 +134,7 @@ class Attribution:
 
     def select_suspects(self) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
         """Returns each server that is out of phase with its opponents, and the undecided ones."""
-        suspects, ties = defaultdict(list), defaultdict(list)
+        suspects, ties, tied_pairs = defaultdict(list), defaultdict(list), []
         for name, others in self.disputes.items():
             for other in others:
                 rank, other_rank = self.rank_suspicion(name, other), self.rank_suspicion(
@@ -142,9 +142,20 @@ class Attribution:
                 )
                 if rank > other_rank:
                     suspects[name].append(other)
-                elif rank == other_rank and name < other:
-                    ties[name].append(other)
+                elif rank == other_rank:
+                    tied_pairs.append((name, other))
+        sound_names = self.collect_sound_servers(suspects)
+        for name, other in tied_pairs:
+            if other in sound_names and name not in sound_names:
+                suspects[name].append(other)
+            elif (name in sound_names) == (other in sound_names) and name < other:
+                ties[name].append(other)
         return suspects, ties
+
+    def collect_sound_servers(self, suspects: dict[str, list[str]]) -> set[str]:
+        """Returns the servers that have won a dispute and lost none, with their chains."""
+        names = set().union(*suspects.values()) - suspects.keys()
+        return set().union(*(self.analyzer.list_chain(name, self.snapshot) for name in names))
 
     def find_cause(self, name: str, suspects: dict[str, list[str]], sound_names: set[str]) -> str:
         """Returns the highest suspect that `name` takes time from, or the top of its subtree."""
@@ -161,8 +172,7 @@ class Attribution:
     def group_suspects(self, suspects: dict[str, list[str]]) -> dict[str, list[str]]:
         """Returns the suspects by their lowest common cause."""
         list_chain = self.analyzer.list_chain
-        opponents = set().union(*suspects.values()) - suspects.keys()
-        sound_names = set().union(*(list_chain(name, self.snapshot) for name in opponents))
+        sound_names = self.collect_sound_servers(suspects)
         groups = defaultdict(list)
         for name in sorted(suspects):
             groups[self.find_cause(name, suspects, sound_names)].append(name)

@@ -20,7 +20,7 @@ from .running_fleet import RunningLink, RunningNode, extract_link_options
 NODE_LIMIT_KEYS = """max_timestamp_error_ns max_offset_ppb max_drift_ppb_per_s max_wander_ppb
 max_error_ns""".split()
 PATH_LIMIT_KEYS = """delay_asymmetry_ns max_correction_error_ppm max_asymmetry_ns min_round_trip_ns
-floor_window_s max_asymmetry_change_ns max_round_trip_change_ns""".split()
+floor_window_s max_asymmetry_change_ns max_round_trip_change_ns cooling_allowance_ns""".split()
 MEASUREMENT_KEYS = (
     "surveyed_ns lowest_ns assumed_ns asymmetry_ns max_asymmetry_ns min_bound_ns".split()
 )
@@ -76,7 +76,7 @@ def decode_link_settings(fields: bytes, texts: bytes) -> tuple[int, str, str, Ta
     has_short_exchange = bool(flags & SHORT_EXCHANGE_FLAG)
     options = {"port": port, "interface": interface, "short_exchange": has_short_exchange}
     measurement = {"floor_lowered": int(bool(flags & FLOOR_LOWERED_FLAG))}
-    if "floor_window_s" in limits:
+    if "floor_window_s" in limits and "cooling_allowance_ns" not in limits:
         measurement["window_s"] = limits["floor_window_s"]
     parent = zlib.crc32(address), format_address(address), split_text(texts)[0]
     return *parent, limits, extract_link_options(options), measurement
@@ -112,6 +112,8 @@ def decode_running_node(address: str, time_s: float, sections: list[bytes]) -> R
         (bound_ns,) = BOUND_FIELD.unpack(state_section[bound_offset : bound_offset + 2] + b"\0\0")
         if bound_ns >= 0:
             values["bound_ns"] = bound_ns
+        if "cooling_allowance_ns" in path_limits:  # As in `parse_node`.
+            values.pop("surveyed_ns", None)
         values |= fixed_values
         links[parent_address] = RunningLink(
             name, reported.condition, path_limits, options, False, values

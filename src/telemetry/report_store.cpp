@@ -43,8 +43,7 @@ void ReportStore::add_section(MonotonicTime now, const IpAddress& address, Clock
   auto entry = shard.reports.find({address, identity});
   if (entry == shard.reports.end()) {
     if (now >= shard.next_expiry_time) {
-      std::erase_if(shard.reports,
-                                 [&](const auto& item) { return is_expired(item.second, now); });
+      std::erase_if(shard.reports, [&](const auto& item) { return is_expired(item.second, now); });
       shard.next_expiry_time = now + kMaxReportAge;
     }
     if (shard.reports.size() >= kMaxShardSize) return;

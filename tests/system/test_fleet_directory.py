@@ -91,7 +91,9 @@ def test_plan_is_refused_during_a_rollout_but_status_is_not(network):
     fleet = RecordedFleet(network, INVENTORY)
     fleet.start_prometheus(range(-5, 120))
     plan = shlex.join([str(SYNCTREE_FLEET), *PLAN_ARGUMENTS, "--cooling-kelvin=60"])
-    status = shlex.join([str(SYNCTREE_FLEET), "status", "plan", "--prometheus", fleet.url, "--prometheus-only"])
+    status = shlex.join(
+        [str(SYNCTREE_FLEET), "status", "plan", "--prometheus", fleet.url, "--prometheus-only"]
+    )
     command = f"{plan}; [ $? = 2 ] && {status}"
     output = fleet.run_fleet("commission", "--apply", command, "--timeout-s=0")
     assert "another plan, commission or apply is using plan" in output

@@ -35,7 +35,7 @@ metrics_port = {METRICS_PORT}
 [oscillator.host]
 declared = {{ max_offset_ppb = 600000, max_wander_ppb = 2000 }}
 [link.loopback]
-declared = {{ max_asymmetry_ns = 1e6 }}
+declared = {{ max_asymmetry_ns = 1e6, min_round_trip_ns = 1 }}
 [settings.oscillator.host]
 network.port = {EVENT_PORT}
 [settings.grandmaster]
@@ -102,11 +102,20 @@ def fleet(network):
 
 
 def test_report_has_what_a_scrape_has_and_the_mock_sends_the_same_bytes(fleet):
-    reported = fleet.fetch_reports()["dual"]
-    scraped = ScrapeReader(fleet.plan).read_nodes(["dual"], 0)[0]["dual"]
-    for link, expected in zip(reported.links.values(), scraped.links.values()):
-        assert link.measurement.keys() == expected.measurement.keys()
-        link.measurement = expected.measurement
+    def read_measured_node(reader):
+        node = reader.read_nodes(["dual"], 0)[0].get("dual")
+        return (
+            node and all("lowest_ns" in link.measurement for link in node.links.values()) and node
+        )
+
+    readers = report_reader.ReportReader(fleet.plan), ScrapeReader(fleet.plan)
+    reported, scraped = (
+        wait_until(lambda: read_measured_node(reader), "the links have a floor")
+        for reader in readers
+    )
+    for link, scraped_link in zip(reported.links.values(), scraped.links.values()):
+        assert link.measurement.keys() == scraped_link.measurement.keys()
+        link.measurement = scraped_link.measurement
     reported.time_s = scraped.time_s
     assert reported == scraped
 

@@ -40,6 +40,12 @@ def list_radios(*edge_indices):
     return sorted(f"radio-{index}-{number}" for index in indices for number in range(5))
 
 
+class MonitoredFleet(MockFleet):
+    def __init__(self, fleet_plan):
+        super().__init__(fleet_plan)
+        self.monitor = ReportMonitor(fleet_plan, 1)
+
+
 @pytest.fixture
 def fleet(tmp_path):
     parents = SERVER_PARENTS | {
@@ -50,10 +56,9 @@ def fleet(tmp_path):
         role = "radio" if "radio" in name else "relay" if text else "grandmaster"
         rows.append(f"{name},{role},{prefix}.{index},{text},{'ocxo' if text else 'gnss'},fibre")
     run_plan(tmp_path, "\n".join(rows), f"metrics_port = {METRICS_PORT + 1}", expected_status=None)
-    mock = MockFleet(plan.load_plan(tmp_path / "plan"))
+    mock = MonitoredFleet(plan.load_plan(tmp_path / "plan"))
     mock.prepare_details()
     mock.start_servers()
-    mock.monitor = ReportMonitor(mock.plan, 1)
     yield mock
     mock.stop_servers()
 

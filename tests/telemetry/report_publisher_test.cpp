@@ -17,7 +17,7 @@ class Publisher : public testing::Test {
     for (; duration > 0s; --duration) {
       now += 1s;
       publisher.update_report(now, config, status, {}, alarms);
-      const Endpoint& parent = status.parents[0].endpoint;
+      const Endpoint& parent = config.node.parents[0].endpoint;
       for (auto section = publisher.get_outbox().take_section(parent); !section.empty();
            section = publisher.get_outbox().take_section(parent)) {
         ++section_count;
@@ -35,7 +35,7 @@ class Publisher : public testing::Test {
   DaemonConfig config =
       parse_config("role = 'radio'\n[[parent]]\naddress = '192.0.2.1'\n", "synctreed.toml");
   NodeStatus status{.clock = {.state = ClockState::kLocked},
-                    .parents = {{.endpoint = config.node.parents[0].endpoint,
+                    .parents = {{.name = config.node.parents[0].name,
                                  .condition = SourceCondition::kUsable,
                                  .offset_ns = 10}}};
   std::map<std::string, std::string> alarms;

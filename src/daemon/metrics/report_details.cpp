@@ -15,10 +15,10 @@ namespace {
 // The order is that of the wire, and of fleet/synctree_fleet/report_details.py.
 constexpr std::array kNodeLimitKeys{"max_timestamp_error_ns", "max_offset_ppb",
                                     "max_drift_ppb_per_s", "max_wander_ppb", "max_error_ns"};
-constexpr std::array kPathLimitKeys{"delay_asymmetry_ns",      "max_correction_error_ppm",
-                                    "max_asymmetry_ns",        "min_round_trip_ns",
-                                    "floor_window_s",          "max_asymmetry_change_ns",
-                                    "max_round_trip_change_ns"};
+constexpr std::array kPathLimitKeys{"delay_asymmetry_ns",       "max_correction_error_ppm",
+                                    "max_asymmetry_ns",         "min_round_trip_ns",
+                                    "floor_window_s",           "max_asymmetry_change_ns",
+                                    "max_round_trip_change_ns", "cooling_allowance_ns"};
 constexpr std::array kMeasurementKeys{"round_trip_to_declare_ns", "round_trip_floor_ns",
                                       "assumed_round_trip_ns", "asymmetry_to_declare_ns",
                                       "max_asymmetry_to_declare_ns"};

@@ -34,7 +34,7 @@ std::uint8_t encode_condition(SourceCondition condition) {
 }
 
 const ParentStatus* find_parent(const NodeStatus& status, const ParentConfig& config) {
-  const auto parent = std::ranges::find(status.parents, config.endpoint, &ParentStatus::endpoint);
+  const auto parent = std::ranges::find(status.parents, config.name, &ParentStatus::name);
   return parent == status.parents.end() ? nullptr : &*parent;
 }
 
@@ -49,9 +49,11 @@ void ReportPublisher::adopt_config(MonotonicTime now, const DaemonConfig& config
     if (known != links_.end()) {
       links.push_back(*known);
     } else {
-      links.push_back({.config = parent, .start_time = now, .condition_time = now});
-      links.back().offsets_ns.set_capacity(kOffsetCount);
-      links.back().min_bounds_ns.set_capacity(kLongRange.count() + 1);
+      links.push_back({.config = parent,
+                       .start_time = now,
+                       .condition_time = now,
+                       .offsets_ns = boost::circular_buffer<float>(kOffsetCount),
+                       .min_bounds_ns = boost::circular_buffer<float>(kLongRange.count() + 1)});
       links.back().min_bounds_ns.push_back(kInfinity);
     }
     endpoints.push_back(parent.endpoint);
@@ -76,7 +78,8 @@ bool ReportPublisher::record_link(MonotonicTime now, const ParentStatus& parent,
   float& min_bound_ns = link.min_bounds_ns.back();
   min_bound_ns = std::min(min_bound_ns, round_up_to_float(parent.bound_ns.value_or(kInfinity)));
   const std::array flags{parent.survey_progress == 1, parent.asymmetry_ns.has_value(),
-                         parent.floor_lowered};
+                         parent.floor_lowered, parent.round_trip_floor_ns.has_value(),
+                         parent.assumed_round_trip_ns.has_value()};
   return std::exchange(link.survey_flags, flags) != flags;
 }
 

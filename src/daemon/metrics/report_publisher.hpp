@@ -33,7 +33,7 @@ class ReportPublisher {
     SourceCondition condition = SourceCondition::kNoResponse;
     MonotonicTime condition_time;
     /// What the link's section shows that must not wait for its next turn.
-    std::array<bool, 3> survey_flags{};
+    std::array<bool, 5> survey_flags{};
     boost::circular_buffer<float> offsets_ns;     ///< One a second, while the link is usable.
     boost::circular_buffer<float> min_bounds_ns;  ///< One a minute.
   };
