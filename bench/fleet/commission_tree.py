@@ -5,6 +5,7 @@ lock is lost and the lab finds no violation. Run it through `./run bench fleet c
 """
 
 import argparse
+import contextlib
 import json
 import shlex
 import shutil
@@ -16,10 +17,12 @@ import tomllib
 from pathlib import Path
 
 from synctree_fleet.installation import PREFIX, SYNCTREE_LAB
-from synctree_fleet.inventory import parse_inventory
+from synctree_fleet.inventory import Node, parse_inventory
 from synctree_fleet.lab_fleet import LabFleet, run_lab_fleet
+from synctree_fleet.node_requests import run_requests
 from synctree_fleet.plan import Plan, create_plan
 from synctree_fleet.plan_output import write_plan
+from synctree_fleet.scrape_reader import SCRAPE_TIMEOUT_S, fetch_metrics
 
 from survey_slack import read_assumed_round_trips
 
@@ -63,17 +66,25 @@ def adopt_lab_settings(plan: Plan, run_directory: Path) -> None:
     write_plan(plan)
 
 
-def count_series(fleet: LabFleet, expression: str) -> int:
-    vector = fleet.client.query_vector(f"count({expression})", time.time())
-    return int(vector[0][1]) if vector else 0
+def count_series(plan: Plan, line_prefix: str) -> int:
+    """Scrapes every node, so that the result does not depend on the reports."""
+    counts = []
+
+    async def scrape_node(node: Node) -> None:
+        with contextlib.suppress(OSError):
+            text = await fetch_metrics(*plan.get_metrics_endpoint(node), SCRAPE_TIMEOUT_S)
+            counts.append(text.count(f"\n{line_prefix}"))
+
+    run_requests(scrape_node, plan.inventory.values())
+    return sum(counts)
 
 
-def wait_for_count(fleet: LabFleet, expression: str, expected_count: int) -> int:
+def wait_for_count(plan: Plan, fleet: LabFleet, line_prefix: str, expected_count: int) -> int:
     """Returns the highest count, once that is `expected_count` or the run has ended."""
     count = 0
     while count < expected_count and fleet.lab.poll() is None:
-        time.sleep(2)
-        count = max(count, count_series(fleet, expression))
+        time.sleep(2 + expected_count / 200)
+        count = max(count, count_series(plan, line_prefix))
     return count
 
 
@@ -125,8 +136,9 @@ def main() -> int:
     with run_lab_fleet(plan, lab_options, None, arguments.scrape_interval_s) as fleet:
         start_s = time.monotonic()
         adopt_lab_settings(plan, fleet.run_directory)
-        wait_for_count(fleet, "synctree_source_round_trip_to_declare_seconds", link_count)
-        wait_for_count(fleet, "synctree_state == 1", node_count)
+        wait_for_count(plan, fleet, "synctree_source_round_trip_to_declare_seconds", link_count)
+        wait_for_count(plan, fleet, "synctree_state 1", node_count)
+        time.sleep(2 * arguments.scrape_interval_s)
         result["surveyed_s"] = round(time.monotonic() - start_s)
         result["earlier_lock_loss_count"] = count_lock_losses(plan)
         apply_command = shlex.join(
@@ -137,7 +149,7 @@ def main() -> int:
         result["commission_status"] = subprocess.call(command)
         result["applied_s"] = round(time.monotonic() - start_s)
         query = 'synctree_assurance_info{assurance="proven"}'
-        result["unproven_count"] = node_count - wait_for_count(fleet, query, node_count)
+        result["unproven_count"] = node_count - wait_for_count(plan, fleet, query, node_count)
         result["proven_s"] = round(time.monotonic() - start_s)
         print(json.dumps(result), flush=True)
         while fleet.lab.poll() is None and time.monotonic() < start_s + arguments.duration_s - 10:

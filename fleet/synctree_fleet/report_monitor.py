@@ -27,6 +27,8 @@ from .snapshot import NodeState, Snapshot, is_unusable
 
 # A daemon answers a scrape within 2 s, even if its event loop hangs.
 REQUEST_TIMEOUT_S = 2.5
+# A table does not need that loop. Each timeout allows for one lost SYN.
+TABLE_TIMEOUT_S = 1.5
 MIN_SCRAPE_INTERVAL_S = 4
 MAX_SCRAPE_AGE_S = 120
 MAX_TEMPLATE_COUNT = 1 << 18
@@ -221,14 +223,14 @@ class ReportMonitor:
     def complete_snapshot(self, snapshot: Snapshot, scrape_times_s: dict[str, float]) -> None:
         """`snapshot` is of the present. `scrape_times_s` has its last successful scrapes."""
         time_s = time.time()
-        tables = fetch_tables(self.plan, self.server_names.values(), "/reports", REQUEST_TIMEOUT_S)
+        tables = fetch_tables(self.plan, self.server_names.values(), "/reports", TABLE_TIMEOUT_S)
         # One lost connection must not raise an alert.
         names = [
             name
             for name, start_s in self.failure_times_s.items()
             if start_s == math.inf and name not in tables
         ]
-        tables |= fetch_tables(self.plan, names, "/reports", REQUEST_TIMEOUT_S)
+        tables |= fetch_tables(self.plan, names, "/reports", TABLE_TIMEOUT_S)
         # If no server answers, this host is the likelier cause.
         if tables:
             self.add_server_failures(set(tables), snapshot, scrape_times_s)
