@@ -18,6 +18,7 @@ from .plan import Plan, create_plan, load_plan
 from .plan_history import record_plan_change
 from .plan_output import write_plan
 from .premises import migrate_records, reconcile_records
+from .processes import exit_at_once
 from .prometheus_api import PrometheusClient
 from .prometheus_config import DEFAULT_LISTEN_ADDRESS
 from .prometheus_reader import PrometheusReader
@@ -53,7 +54,7 @@ def execute_plan(arguments: argparse.Namespace) -> int:
         plan.requested_key_id, plan.rotates_key = arguments.active_key_id, arguments.rotate_key
         summary = write_plan(plan)
     print(*notices, summary.text, sep="\n")
-    return 1 if summary.finding_count else 0
+    exit_at_once(1 if summary.finding_count else 0)
 
 
 def run_rollout(plan: Plan, reader: NodeReader, arguments: argparse.Namespace) -> Rollout:
@@ -93,7 +94,7 @@ def execute_commission(arguments: argparse.Namespace) -> int:
         else:
             gc.enable()
             is_complete &= not run_rollout(plan, reader, arguments).pending
-    return 0 if is_complete else 1
+    exit_at_once(0 if is_complete else 1)
 
 
 def execute_status(arguments: argparse.Namespace) -> int:

@@ -1,5 +1,6 @@
 """Turns the running nodes' surveys into declarations, and finds links whose route has changed."""
 
+import functools
 import math
 import statistics
 from collections import defaultdict
@@ -22,6 +23,7 @@ from .premises import (
     reconcile_calibrations,
     reconcile_records,
 )
+from .processes import count_processes, run_forked
 from .prometheus_reader import PrometheusReader
 from .running_fleet import RunningFleet, RunningLink
 from .step import StepSelector
@@ -263,6 +265,10 @@ class Commissioner:
     def update_calibrations(self) -> None:
         """Skips the nodes whose time can rest on a withdrawn, refuted or unknown limit."""
         inventory = self.plan.inventory
+        if not self.state.outdated_calibrations and not any(
+            node.follows_reference for node in self.fleet.values()
+        ):
+            return
         names = [name for name, node in inventory.items() if not self.has_verified_limits(node)]
         unverified_names = collect_descendants(inventory, names)
         for node, parent in iterate_links(inventory):
@@ -311,11 +317,21 @@ class Commissioner:
 
 def report_pending_nodes(view: NetworkView) -> bool:
     """Returns false if a node runs with a withdrawn limit."""
-    selector = StepSelector(view)
-    names = [name for name in view.inventory if not selector.runs_plan(name)]
-    print(f"{len(names):,} pending for apply.")
-    names = [name for name in names if name in view.nodes and not view.nodes[name].precedes_reload]
-    return not any(map(selector.has_withdrawn_limit, names))
+    selector, all_names = StepSelector(view), list(view.inventory)
+
+    def check_nodes(start_index: int) -> tuple[int, bool]:
+        names = all_names[start_index : start_index + share_size]
+        names = [name for name in names if not selector.runs_plan(name)]
+        current_names = [
+            name for name in names if name in view.nodes and not view.nodes[name].precedes_reload
+        ]
+        return len(names), any(map(selector.has_withdrawn_limit, current_names))
+
+    share_size = -(-len(all_names) // count_processes(len(all_names)))
+    indices = range(0, len(all_names), share_size)
+    results = run_forked([functools.partial(check_nodes, index) for index in indices])
+    print(f"{sum(count for count, _ in results):,} pending for apply.")
+    return not any(is_withdrawn for _, is_withdrawn in results)
 
 
 def commission_fleet(

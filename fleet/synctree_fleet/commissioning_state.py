@@ -3,6 +3,7 @@
 import json
 import math
 import os
+from collections.abc import MutableMapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,7 @@ from typing import Any
 from .classes import Table
 from .files import InputError
 from .inventory import Node, parse_address
+from .packed_premises import pack_premises, unpack_premises
 from .transaction import Transaction, get_committed_path
 
 STATE_NAME = "commissioning.json"
@@ -46,7 +48,7 @@ class CommissioningState:
     disabled_calibrations: dict[str, bool] = field(default_factory=dict)
 
     # By address. The premises under which every other record holds.
-    premises: dict[str, Table] = field(default_factory=dict)
+    premises: MutableMapping[str, Table] = field(default_factory=dict)
     # When `apply` last changed the node. A scrape from before then is outdated.
     install_times_s: dict[str, float] = field(default_factory=dict)
     # The `ConfigDigest` that `apply` installed on a daemon of 0.7.0, which exports none.
@@ -93,27 +95,6 @@ class CommissioningState:
         encoder = json.JSONEncoder(separators=(",\n  ", ": "), check_circular=False)
         members = [f' "{name}": {encoder.encode(value)}' for name, value in document.items()]
         transaction.write_file(STATE_NAME, "{\n" + ",\n".join(members) + "\n}\n")
-
-
-def pack_premises(premises: dict[str, Table]) -> Table:
-    """Since version 4, the file has each distinct table once, and "INDEX NAME" for each node."""
-    indices: dict[Any, int] = {}
-    packed = {}
-    for key, table in premises.items():
-        items = tuple((table | {"name": ""}).items())
-        packed[key] = f"{indices.setdefault(items, len(indices))} {table.get('name', '')}"
-    return {"premises": packed, "premise_tables": list(map(dict, indices))}
-
-
-def unpack_premises(document: Table) -> list[Table]:
-    """Reverses `pack_premises` in `document`, and returns the distinct tables."""
-    premises = document.get("premises", {})
-    if (tables := document.pop("premise_tables", None)) is None:
-        return list(premises.values())
-    for key, text in premises.items():
-        index, _, name = text.partition(" ")
-        premises[key] = tables[int(index)] | {"name": name}
-    return tables
 
 
 def make_address_key(node: Node, parent: Node) -> str:

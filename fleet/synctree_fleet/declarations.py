@@ -31,7 +31,14 @@ def list_withdrawn_keys(old_limits: Table, new_limits: Table) -> list[str]:
             return new_limits.get(key, math.inf) > old_limits[key]
         return new_limits.get(key) != old_limits[key]
 
-    return [] if old_limits == new_limits else list(filter(is_withdrawn, old_limits))
+    if old_limits == new_limits:
+        return []
+    get_new_value = new_limits.get
+    return [
+        key
+        for key, value in old_limits.items()
+        if value != get_new_value(key) and is_withdrawn(key)
+    ]
 
 
 class Declarations:

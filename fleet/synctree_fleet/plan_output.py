@@ -31,7 +31,7 @@ from .key_file import (
 from .node_config import ConfigBuilder
 from .plan import CLASSES_NAME, INVENTORY_NAME, Plan
 from .plan_stamp import find_stamp_time_ns, write_stamp
-from .processes import run_forked
+from .processes import MIN_NODES_PER_PROCESS, count_processes, run_forked
 from .prometheus_config import write_prometheus_files
 from .routing import Router
 from .scenario import format_scenario
@@ -39,9 +39,6 @@ from .text_format import format_count, format_names, truncate_lines
 from .transaction import Transaction
 
 TRACE_NAME_PREFIX = "plan-trace-"
-# Below this, a further process saves less than it costs.
-MIN_NODES_PER_PROCESS = 10_000
-MAX_CONFIG_PROCESS_COUNT = 8
 
 
 class PlanSummary(NamedTuple):
@@ -183,9 +180,7 @@ def write_plan(plan: Plan) -> PlanSummary:
     document, builder = copy_traces(plan), ConfigBuilder(plan)
     if plan.rotates_key and not document["authentication"]:
         raise InputError("--rotate-key requires authentication = true")
-    process_count = min(
-        max(1, len(plan.inventory) // MIN_NODES_PER_PROCESS), MAX_CONFIG_PROCESS_COUNT
-    )
+    process_count = count_processes(len(plan.inventory))
     with Transaction(plan.directory) as transaction:
         ring = prepare_key_file(plan, transaction) if document["authentication"] else None
         builder.validate_settings(ring.text if ring else "")

@@ -1,6 +1,9 @@
 """Keeps a measurement declared only while the plan has the premises that it was made under."""
 
+import copy
 from collections import defaultdict
+from collections.abc import Mapping
+from typing import Any
 
 from .classes import Table
 from .commissioning_state import STATE_VERSION, make_address_key, make_link_key
@@ -49,7 +52,7 @@ def compute_premises(plan: Plan) -> dict[str, Table]:
     return premises
 
 
-def get_link_premises(premises: dict[str, Table], key: str) -> list[Table]:
+def get_link_premises(premises: Mapping[str, Table], key: str) -> list[Table]:
     """Returns the premises of the node and the parent of the link `key`. No node has no name."""
     address, parent_address, link = key.split(" ", 2)
     return [
@@ -123,7 +126,7 @@ def migrate_records(plan: Plan) -> None:
         state.upstream_round_trips_ns = compute_upstream_round_trips_ns(stored_plan)
         state.premises = {
             address: table | state.premises.get(address, {})
-            for address, table in (state.premises | compute_premises(stored_plan)).items()
+            for address, table in (dict(state.premises) | compute_premises(stored_plan)).items()
         }
         if state.version == 1:
             migrate_calibrations(plan)
@@ -142,7 +145,9 @@ def find_loosened_nodes(old_premises: dict[str, Table], premises: dict[str, Tabl
             old_premises.get(key),
             old_premises_by_name.get((table["name"], key.partition(" ")[2])),
         )
-        if set(list_withdrawn_keys(old_table or {}, table)) - {"name"}
+        if old_table
+        and old_table != table
+        and set(list_withdrawn_keys(old_table, table)) - {"name"}
     }
 
 
@@ -185,8 +190,8 @@ def reconcile_calibrations(plan: Plan, loosened_names: set[str]) -> list[str]:
     return [f"Discarded with a withdrawn limit or parent: {count}, of {text}."]
 
 
-def select_records(records: Table, addresses: set[str]) -> Table:
-    return {key: value for key, value in records.items() if key.partition(" ")[0] in addresses}
+def select_records(records: Mapping[str, Any], addresses: set[str]) -> Table:
+    return {key: records[key] for key in records if key.partition(" ")[0] in addresses}
 
 
 def reconcile_records(plan: Plan) -> list[str]:
@@ -198,16 +203,18 @@ def reconcile_records(plan: Plan) -> list[str]:
     if not state.surveyed_round_trips_ns and not list_calibrated_links(plan):
         state.premises = {}
         return []
-    old_tables, surveys_ns = state.premises, state.surveyed_round_trips_ns
+    surveys_ns = state.surveyed_round_trips_ns
     if not state.premises:
         plan.affected_names = None
-    elif plan.affected_names is not None:
-        old_tables = select_records(old_tables, plan.affected_addresses)
+    if plan.affected_names is None:
+        state.premises = old_tables = dict(state.premises)
+    else:
+        old_tables = select_records(state.premises, plan.affected_addresses)
         surveys_ns = select_records(surveys_ns, plan.affected_addresses)
-    premises, new_tables = state.premises.copy(), compute_premises(plan)
+    premises, new_tables = copy.copy(state.premises), compute_premises(plan)
     for key in old_tables.keys() - new_tables.keys():
         del premises[key]
-    premises |= new_tables
+    premises.update(new_tables)
     loosened_names = find_loosened_nodes(old_tables, new_tables)
     nodes = {
         make_link_key(node, parent): node
@@ -220,6 +227,8 @@ def reconcile_records(plan: Plan) -> list[str]:
         old_premises = state.survey_premises.pop(key, None) or get_link_premises(
             state.premises, key
         )
+        if node and old_premises == new_premises:
+            continue
         changes = list_survey_changes(old_premises, new_premises, surveyed_ns)
         if key not in state.suspended_links and (node is None or changes):
             state.suspended_links[key] = old_premises

@@ -2,10 +2,16 @@
 
 import multiprocessing
 import multiprocessing.connection
+import os
+import sys
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NoReturn
 
 from .files import InputError
+
+# Below this, a further process saves less than it costs.
+MIN_NODES_PER_PROCESS = 10_000
+MAX_PROCESS_COUNT = 8
 
 
 def send_result(function: Callable[[], Any], pipe: multiprocessing.connection.Connection) -> None:
@@ -41,3 +47,13 @@ def run_forked(functions: Sequence[Callable[[], Any]]) -> list[Any]:
         if error:
             raise error
     return [result for result, _ in replies]
+
+
+def count_processes(node_count: int) -> int:
+    return min(max(1, node_count // MIN_NODES_PER_PROCESS), MAX_PROCESS_COUNT)
+
+
+def exit_at_once(status: int) -> NoReturn:
+    """Skips the destruction of a large plan's objects, which takes seconds."""
+    sys.stdout.flush()
+    os._exit(status)

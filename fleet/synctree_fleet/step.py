@@ -133,6 +133,11 @@ class StepSelector:
         if not running:
             return False
         config = self.builder.build_config(node)
+        # This avoids the digest for the nodes that `commission` has just changed.
+        if running.digest and extract_path_limits(config) != {
+            address: link.limits for address, link in running.links.items()
+        }:
+            return False
         config = self.finish_config(name, config, self.state.edit_times_ms.get(name, 0))
         return self.runs_config(running, config, self.compute_digest(config, self.planned_keys))
 

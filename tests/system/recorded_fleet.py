@@ -46,6 +46,7 @@ class RecordedFleet:
     def __init__(self, network, inventory=SAMPLE_TEXT, classes=""):
         self.network, self.directory = network, network.directory
         self.released_nodes = []  # These have the metrics of release 0.7.0.
+        self.nodes_without_limits = []  # These have the metrics of an earlier release.
         self.stopped_nodes = []  # `apply` starts these.
         self.run_plan(inventory, classes)
         names = [name for wave in read_plan(self.directory)["rollout"] for name in wave]
@@ -116,7 +117,8 @@ class RecordedFleet:
             limits.setdefault("max_steering_ppb", 2000)
         if name not in self.released_nodes:
             limits = {"domain": config.get("domain", 44), "port": 319} | limits
-        yield "synctree_limits_info", format_labels(limits), 1
+        if name not in self.nodes_without_limits:
+            yield "synctree_limits_info", format_labels(limits), 1
         if name not in self.released_nodes:
             keys = self.keys.get(name, next(iter(self.keys.values())))
             digest = config_digest.compute_config_digest(config, keys, False)
@@ -205,7 +207,8 @@ class RecordedFleet:
             series = self.iterate_series(name)
             text = "".join(f"\n{metric}{{{labels}}} {value}" for metric, labels, value in series)
             address = self.configs[name]["metrics"]["address"]
-            nodes[name] = parse_node(address, time.time(), scrape_reader.parse_samples(text))
+            if node := parse_node(address, time.time(), scrape_reader.parse_samples(text)):
+                nodes[name] = node
         return nodes, set(self.stopped_nodes).intersection(names)
 
     def apply_plan(self, condition="true"):

@@ -417,8 +417,8 @@ def test_ring_changes_its_interfaces_without_a_survey_of_an_old_one(rebound_ring
     fleet.roll_out()
 
 
-@pytest.mark.parametrize("cause", ["unscraped", "moved"])
-def test_server_keeps_its_interface_while_a_client_may_declare_its_survey(fleet, cause):
+def plan_new_server_interface(fleet, cause):
+    """Only the client `changing` still declares its survey of gm-a."""
     fleet.roll_out()
     inventory = INVENTORY.replace("2.1,,gnss,", "2.1,,gnss,,,,eth2")
     if cause == "moved":
@@ -426,11 +426,31 @@ def test_server_keeps_its_interface_while_a_client_may_declare_its_survey(fleet,
     fleet.run_plan(inventory, CLASSES)
     fleet.configs |= {name: read_config(fleet.directory, name) for name in ("dual", "assisted")}
     fleet.down_nodes = ["changing"] if cause == "unscraped" else []
-    output = fleet.roll_out(condition="[ $SYNCTREE_NODE != changing ]", expected_status=1)
-    assert fleet.configs["gm-a"]["network"]["interface"] == "eth0"
-    assert "declared by changing" in output
-    fleet.down_nodes, fleet.configs["changing"] = [], read_config(fleet.directory, "changing")
+    fleet.released_nodes = ["changing"] if cause == "released_daemon" else []
+    fleet.nodes_without_limits = ["changing"] if cause == "without_limits" else []
+
+
+@pytest.mark.parametrize("cause", ["unscraped", "without_limits", "moved", "released_daemon"])
+def test_server_keeps_its_interface_while_a_client_may_declare_its_survey(fleet, cause):
+    plan_new_server_interface(fleet, cause)
+    # `apply` can correct a client that it can read, so its command must fail for it to remain.
+    is_readable = cause in ("moved", "released_daemon")
+    condition = "[ $SYNCTREE_NODE != changing ]" if is_readable else "true"
+    output = fleet.roll_out(condition=condition, expected_status=1)
+    assert "gm-a" not in fleet.applied_names and "declared by changing" in output
+    fleet.down_nodes, fleet.nodes_without_limits = [], []
+    fleet.configs["changing"] = read_config(fleet.directory, "changing")
     fleet.roll_out(expected_status=1)
+    assert fleet.configs["gm-a"]["network"]["interface"] == "eth2"
+
+
+@pytest.mark.parametrize("cause", ["moved", "released_daemon"])
+def test_server_changes_its_interface_after_its_last_client_has_withdrawn_the_survey(fleet, cause):
+    plan_new_server_interface(fleet, cause)
+    fleet.roll_out(expected_status=1)
+    names = [name for name, _, _ in fleet.steps]
+    assert names.count("gm-a") == 1 and names[-2:] == ["changing", "gm-a"]
+    assert list_limits(fleet.configs["changing"]) == [SURVEYING]
     assert fleet.configs["gm-a"]["network"]["interface"] == "eth2"
 
 

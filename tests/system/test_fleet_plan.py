@@ -2,12 +2,17 @@
 
 import csv
 import random
+import sys
+import tomllib
 
 import pytest
 
 from fleet_commands import HEADER, SAMPLE_TEXT, read_config, read_plan, run_plan
-from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
+from harness import BUILD_DIRECTORY, SYNCTREE_LAB, SYNCTREECTL, run_command
 from lab_commands import read_report
+
+sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
+from synctree_fleet import config_text  # noqa: E402
 
 
 def format_inventory(parents_by_name, links=None, max_clients=""):
@@ -334,3 +339,14 @@ def test_new_plan_keeps_the_key_and_removes_only_its_own_obsolete_files(tmp_path
     assert [parent["name"] for parent in read_config(tmp_path, "true")["parent"]] == ["007", "1e3"]
     assert (configs / "sa.cfg").read_text() == key_text
     assert not (tmp_path / "outside").exists()
+
+
+@pytest.mark.parametrize(
+    "setting", ["", 'paths.control_socket = "a \\"b\\" é"', "accepted_clock_classes = [6, 7]"]
+)
+def test_fast_parser_of_configurations_agrees_with_tomllib(tmp_path, setting):
+    run_plan(tmp_path, SAMPLE_TEXT, f"[settings.radio]\n{setting}", expected_status=1)
+    for path in (tmp_path / "plan/configs").glob("*.toml"):
+        assert repr(config_text.parse_config(path.read_text())) == repr(
+            tomllib.loads(path.read_text())
+        )
