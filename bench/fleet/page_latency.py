@@ -5,6 +5,7 @@ cores. The mock takes the others. The last line is JSON. Run it through `./run b
 """
 
 import argparse
+import gc
 import json
 import os
 import random
@@ -170,6 +171,7 @@ def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
     fleet = MockFleet(load_plan(directory / "plan"), relay_metrics)
     fleet.prepare_details()
     fleet.start_servers()
+    gc.freeze()  # A full collection would stop every mock server for seconds.
     command = [*prefix, "prometheus", f"--config.file={directory}/plan/prometheus/prometheus.yml"]
     command += [f"--storage.tsdb.path={directory}/data", "--web.listen-address=127.0.0.1:9090"]
     with (
