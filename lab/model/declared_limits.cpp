@@ -145,6 +145,32 @@ void check_reference_loss(const Scenario& scenario, const ScenarioEvent& event, 
   }
 }
 
+/// The oscillator's own limits must hold on the reference, and after each takeover.
+void check_frequency_reference(const Scenario& scenario, NodeIndex node,
+                               const OscillatorLimits& declared, LimitLog& log) {
+  const ScenarioNode& entry = scenario.nodes[node];
+  const ScenarioNode reference{.oscillator_class = entry.frequency_reference.value()};
+  OscillatorDescription description = describe_oscillator(scenario, node);
+  const OscillatorLimits& reference_limits =
+      scenario.oscillator_classes[reference.oscillator_class].declared;
+  check_frequency(scenario, reference, reference_limits, description.reference_parameters, {},
+                  kClassCause, log);
+  const LimitLog::Scope scope{"oscillator",
+                              scenario.oscillator_classes[entry.oscillator_class].name,
+                              "frequency_reference"};
+  log.check_maximum(scope, "declared.max_drift_ppb_per_s", declared.max_drift_ppb_per_s,
+                    reference_limits.max_drift_ppb_per_s);
+  log.check_maximum(scope, "declared.max_wander_ppb", declared.max_wander_ppb,
+                    reference_limits.max_wander_ppb);
+  description.event_terms.clear();
+  Oscillator oscillator(std::move(description));
+  double max_frequency_ppb = 0;
+  for (ScenarioTime time = 0s; time <= scenario.duration; time += 1s)
+    max_frequency_ppb =
+        std::max(max_frequency_ppb, std::abs(oscillator.compute_frequency_ppb(time)));
+  log.check_maximum(scope, "declared.max_offset_ppb", declared.max_offset_ppb, max_frequency_ppb);
+}
+
 void check_oscillator(const Scenario& scenario, NodeIndex node, const OscillatorLimits& declared,
                       std::optional<double> max_error_ns, LimitLog& log) {
   const ScenarioNode& entry = scenario.nodes[node];
@@ -152,6 +178,7 @@ void check_oscillator(const Scenario& scenario, NodeIndex node, const Oscillator
   check_frequency(scenario, entry, declared, drawn, {}, kClassCause, log);
   check_frequency(scenario, entry, declared, drawn, find_temperature_extremes(scenario, entry),
                   to_string(EventAction::kTemperatureRamp), log);
+  if (entry.frequency_reference) check_frequency_reference(scenario, node, declared, log);
   if (entry.role == Role::kGrandmaster && max_error_ns)
     check_grandmaster_error(scenario, node, *max_error_ns, log);
 }
@@ -216,7 +243,8 @@ bool are_ramps_within_limits(const Scenario& scenario, NodeIndex node) {
     if (event.edit.oscillator_scale != ConfigEdit{}.oscillator_scale) return false;
     if (event.action != EventAction::kFrequencyRamp) continue;
     // A ramp of a reference breaks the limit of its time error.
-    if (event.spoofs_gnss || entry.role == Role::kGrandmaster) return false;
+    if (event.spoofs_gnss || entry.role == Role::kGrandmaster || entry.frequency_reference)
+      return false;
     const Duration duration =
         std::min(event.span.end, scenario.duration) - std::min(event.span.start, scenario.duration);
     required.max_drift_ppb_per_s += std::abs(event.ppb_per_s);

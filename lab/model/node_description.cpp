@@ -5,12 +5,14 @@
 namespace synctree::lab {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
 
 /// Defines the layout for both `ByteWriter` and `ByteReader`.
 void transfer_node(auto& archive, auto& description) {
   archive.transfer_values(description.node, description.oscillator.parameters,
-                          description.oscillator.event_terms);
+                          description.oscillator.event_terms, description.oscillator.segments,
+                          description.oscillator.reference_parameters,
+                          description.oscillator.thermal_terms);
   archive.transfer_size(description.incoming_paths);
   for (auto& path : description.incoming_paths) {
     archive.transfer_values(path.sender, path.receiver, path.seed, path.floor_ns, path.ns_per_byte,

@@ -112,10 +112,21 @@ double compute_max_timestamp_error_ns(const Scenario& scenario) {
 Oscillator::Oscillator(OscillatorDescription description)
     : parameters_(description.parameters),
       event_terms_(std::move(description.event_terms)),
+      segments_(std::move(description.segments)),
       sine_integral_at_start_ns_(integrate_sine_ns(parameters_.wobble, 0) +
                                  integrate_sine_ns(parameters_.ambient, 0)),
       has_slow_wobble_(std::abs(parameters_.wobble.radians_per_s) < kMaxSlowRadiansPerS) {
   seek_noise(0);
+  if (segments_.empty()) return;
+  components_ = {Oscillator({parameters_, std::move(description.thermal_terms)}),
+                 Oscillator({description.reference_parameters})};
+}
+
+const OscillatorSegment& Oscillator::find_segment(ScenarioTime time) const {
+  return std::upper_bound(segments_.begin() + 1, segments_.end(), time,
+                          [](ScenarioTime value, const OscillatorSegment& segment) {
+                            return value < segment.start;
+                          })[-1];
 }
 
 void Oscillator::seek_noise(std::int64_t second) {
@@ -181,10 +192,24 @@ double Oscillator::compute_event_phase_ns(ScenarioTime time) const {
 }
 
 double Oscillator::compute_phase_ns(ScenarioTime time) {
-  return compute_fault_free_phase_ns(time) + compute_event_phase_ns(time);
+  if (segments_.empty()) return compute_fault_free_phase_ns(time) + compute_event_phase_ns(time);
+  const OscillatorSegment& segment = find_segment(time);
+  Oscillator& component = components_[segment.follows_reference ? 1 : 0];
+  return component.compute_fault_free_phase_ns(time) + component.compute_event_phase_ns(time) +
+         segment.compute_phase_ns(time) + compute_event_phase_ns(time);
 }
 
 double Oscillator::compute_frequency_ppb(ScenarioTime time) {
+  if (segments_.empty())
+    return compute_fault_free_frequency_ppb(time) + compute_event_frequency_ppb(time);
+  const OscillatorSegment& segment = find_segment(time);
+  Oscillator& component = components_[segment.follows_reference ? 1 : 0];
+  return component.compute_fault_free_frequency_ppb(time) +
+         component.compute_event_frequency_ppb(time) + segment.compute_frequency_ppb(time) +
+         compute_event_frequency_ppb(time);
+}
+
+double Oscillator::compute_fault_free_frequency_ppb(ScenarioTime time) {
   const auto second = std::chrono::floor<std::chrono::seconds>(time);
   if (second.count() != noise_.second) seek_noise(second.count());
   const double fraction_s = to_seconds(time - second);
@@ -205,6 +230,11 @@ double Oscillator::compute_frequency_ppb(ScenarioTime time) {
     frequency_ppb +=
         std::remainder(time_s, wander.period_s) < 0 ? -wander.amplitude : wander.amplitude;
   }
+  return frequency_ppb;
+}
+
+double Oscillator::compute_event_frequency_ppb(ScenarioTime time) const {
+  double frequency_ppb = 0;
   for (const PhaseTerm& term : event_terms_) {
     if (!term.span.contains(time)) continue;
     frequency_ppb += term.frequency_ppb + to_seconds(time - term.span.start) * term.drift_ppb_per_s;

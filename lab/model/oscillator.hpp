@@ -61,9 +61,32 @@ struct PhaseTerm {
   bool is_link_down = false;  ///< Adds no phase. The NIC has no carrier during `span`.
 };
 
+/// From `start` on, the phase is that of the frequency reference or of the node's own oscillator,
+/// plus a polynomial.
+struct OscillatorSegment {
+  ScenarioTime start{};
+  double phase_ns = 0;
+  double frequency_ppb = 0;
+  double drift_ppb_per_s = 0;
+  bool follows_reference = false;
+
+  [[nodiscard]] double compute_phase_ns(ScenarioTime time) const {
+    const double elapsed_s = to_seconds(time - start);
+    return phase_ns + elapsed_s * (frequency_ppb + elapsed_s * drift_ppb_per_s / 2);
+  }
+  [[nodiscard]] double compute_frequency_ppb(ScenarioTime time) const {
+    return frequency_ppb + to_seconds(time - start) * drift_ppb_per_s;
+  }
+};
+
 struct OscillatorDescription {
   OscillatorParameters parameters;
   std::vector<PhaseTerm> event_terms;
+  // Only with a frequency reference.
+  std::vector<OscillatorSegment> segments;
+  OscillatorParameters reference_parameters;
+  std::vector<PhaseTerm> thermal_terms;  ///< They apply to the node's own oscillator.
+  std::vector<TimeSpan> reported_spans;  ///< In which the feeder sees the reference.
 };
 
 [[nodiscard]] OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex node);
@@ -110,12 +133,18 @@ class Oscillator {
     std::array<double, kSineTermCount> sines_ns{};
   };
 
+  [[nodiscard]] const OscillatorSegment& find_segment(ScenarioTime time) const;
   void seek_noise(std::int64_t second);
   [[nodiscard]] double compute_fault_free_phase_ns(ScenarioTime time);
   [[nodiscard]] double compute_event_phase_ns(ScenarioTime time) const;
+  [[nodiscard]] double compute_fault_free_frequency_ppb(ScenarioTime time);
+  [[nodiscard]] double compute_event_frequency_ppb(ScenarioTime time) const;
 
   OscillatorParameters parameters_;
   std::vector<PhaseTerm> event_terms_;
+  std::vector<OscillatorSegment> segments_;
+  /// With `segments_`: the own oscillator, and the reference.
+  std::vector<Oscillator> components_;
   double sine_integral_at_start_ns_;
   bool has_slow_wobble_;
   NoiseCursor noise_;

@@ -1,6 +1,7 @@
 // Draws a node's oscillator parameters and compiles its events into phase terms.
 #include <numbers>
 
+#include "lab/model/frequency_reference.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/model/random_stream.hpp"
 #include "lab/model/timeline.hpp"
@@ -122,7 +123,17 @@ OscillatorDescription describe_oscillator(const Scenario& scenario, NodeIndex no
     // A local reference does not steer the oscillator.
     if (event.spoofs_gnss || (entry.gnss_error_ns && event.action == EventAction::kReferenceLoss))
       continue;
-    append_event_terms(event, entry.role, temperature_ppb_per_c, description.event_terms);
+    const bool is_thermal =
+        entry.frequency_reference && event.action == EventAction::kTemperatureRamp;
+    append_event_terms(event, entry.role, temperature_ppb_per_c,
+                       is_thermal ? description.thermal_terms : description.event_terms);
+  }
+  if (entry.frequency_reference) {
+    RandomStream reference_random(scenario.derive_node_seed(node, "frequency reference"));
+    const ScenarioNode reference{.oscillator_class = *entry.frequency_reference};
+    description.reference_parameters = draw_parameters(scenario, reference, reference_random, 0);
+    description.reference_parameters.initial_phase_ns = 0;
+    plan_frequency_reference(scenario, entry, description);
   }
   if (entry.role != Role::kGrandmaster) append_power_on_terms(scenario, node, random, description);
   return description;

@@ -10,11 +10,22 @@
 namespace synctree::lab {
 
 const char* to_string(EventAction action) {
-  constexpr std::array kNames{
-      "crash",          "pause",          "partition",        "link_flap",
-      "set_link",       "set_burst",      "shift_delay",      "phase_step",
-      "frequency_step", "frequency_ramp", "temperature_ramp", "reference_loss",
-      "reconfigure",    "delete_files",   "restore_files"};
+  constexpr std::array kNames{"crash",
+                              "pause",
+                              "partition",
+                              "link_flap",
+                              "set_link",
+                              "set_burst",
+                              "shift_delay",
+                              "phase_step",
+                              "frequency_step",
+                              "frequency_ramp",
+                              "temperature_ramp",
+                              "reference_loss",
+                              "frequency_reference_loss",
+                              "reconfigure",
+                              "delete_files",
+                              "restore_files"};
   return kNames.at(static_cast<std::size_t>(action));
 }
 

@@ -50,6 +50,7 @@ struct OscillatorClass {
   std::optional<double> declared_max_error_ns;
   std::optional<double> declared_max_steering_ppb;
   double declared_healthy_holdover_ns = 0;
+  std::optional<double> declared_max_detection_s;  ///< Of a frequency reference.
 
   /// A grandmaster's page must allow for this frequency error between two updates, so a larger
   /// one would leave no lock.
@@ -179,7 +180,8 @@ struct ScenarioNode {
   bool lock_required = true;
   bool third_party = false;           ///< Serves only the standard exchange, without synctree TLVs.
   std::vector<std::uint32_t> events;  ///< Ascending indices of the events that name this node.
-  std::optional<double> gnss_error_ns;   ///< Of the local reference of a relay or radio.
+  std::optional<double> gnss_error_ns;            ///< Of the local reference of a relay or radio.
+  std::optional<ClassIndex> frequency_reference;  ///< An oscillator class.
   bool is_vendor_radio = false;          ///< A standard G.8275.1 client of its only parent.
   std::vector<NodeIndex> vendor_radios;  ///< Ascending. The node has a G.8275.1 port for each.
 
@@ -217,6 +219,7 @@ enum class EventAction : std::uint8_t {
   kFrequencyRamp,
   kTemperatureRamp,
   kReferenceLoss,
+  kFrequencyReferenceLoss,
   kReconfigure,
   kDeleteFiles,
   kRestoreFiles,

@@ -9,20 +9,6 @@
 namespace synctree::lab {
 namespace {
 
-/// Returns the union of `spans` as ascending, disjoint spans.
-std::vector<TimeSpan> merge_spans(std::vector<TimeSpan> spans) {
-  std::ranges::sort(spans, {}, &TimeSpan::start);
-  std::vector<TimeSpan> merged;
-  for (const TimeSpan& span : spans) {
-    if (!merged.empty() && span.start <= merged.back().end) {
-      merged.back().end = std::max(merged.back().end, span.end);
-    } else {
-      merged.push_back(span);
-    }
-  }
-  return merged;
-}
-
 /// `outages` is ascending and disjoint. An empty outage still ends one run and starts the next.
 std::vector<TimeSpan> list_runs(ScenarioTime boot_time, const std::vector<TimeSpan>& outages) {
   std::vector<TimeSpan> runs;
@@ -81,6 +67,19 @@ void sort_transitions(std::vector<Transition>& transitions) {
 }
 
 }  // namespace
+
+std::vector<TimeSpan> merge_spans(std::vector<TimeSpan> spans) {
+  std::ranges::sort(spans, {}, &TimeSpan::start);
+  std::vector<TimeSpan> merged;
+  for (const TimeSpan& span : spans) {
+    if (!merged.empty() && span.start <= merged.back().end) {
+      merged.back().end = std::max(merged.back().end, span.end);
+    } else {
+      merged.push_back(span);
+    }
+  }
+  return merged;
+}
 
 ScenarioTime compute_reference_return(const ScenarioEvent& event) {
   if (event.span.end == kNever) return kNever;

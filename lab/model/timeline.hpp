@@ -41,6 +41,9 @@ struct NodeTimeline {
   }
 };
 
+/// Returns the union of `spans` as ascending, disjoint spans.
+[[nodiscard]] std::vector<TimeSpan> merge_spans(std::vector<TimeSpan> spans);
+
 [[nodiscard]] NodeTimeline build_node_timeline(const Scenario& scenario, NodeIndex node);
 
 /// Returns the ascending, disjoint spans in which packets from `sender` to `receiver` are dropped.

@@ -20,6 +20,12 @@ NodeIndex get_parent_node(const ParentConfig& parent) {
   return AddressPlan{}.to_node_index(parent.endpoint.address);
 }
 
+toml::table build_oscillator_table(const OscillatorLimits& limits) {
+  return toml::table{{"max_offset_ppb", limits.max_offset_ppb},
+                     {"max_drift_ppb_per_s", limits.max_drift_ppb_per_s},
+                     {"max_wander_ppb", limits.max_wander_ppb}};
+}
+
 toml::array build_parent_tables(const std::vector<ParentConfig>& parents,
                                 const AddressPlan& addresses) {
   toml::array tables;
@@ -102,9 +108,7 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                               {"interface", kInterfacePrefix + std::to_string(node)},
                               {"timestamping", "hardware"},
                               {"max_timestamp_error_ns", config.max_timestamp_error_ns}}},
-      {"oscillator", toml::table{{"max_offset_ppb", config.oscillator.max_offset_ppb},
-                                 {"max_drift_ppb_per_s", config.oscillator.max_drift_ppb_per_s},
-                                 {"max_wander_ppb", config.oscillator.max_wander_ppb}}},
+      {"oscillator", build_oscillator_table(config.oscillator)},
       {"paths", toml::table{{"clock_page", kClockPageName},
                             {"control_socket", kControlSocketName},
                             {"management_socket", "management.sock"},
@@ -120,6 +124,11 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     toml::array parents = build_parent_tables(config.parents, addresses);
     declare_third_parties(scenario, config.parents, peers, parents);
     document.insert("parent", std::move(parents));
+    if (const auto& reference = config.frequency_reference) {
+      toml::table table = build_oscillator_table(reference->frequency);
+      table.insert("max_detection_s", reference->max_detection_s);
+      document.insert("frequency_reference", std::move(table));
+    }
     if (config.has_local_reference) {
       document.insert("reference", toml::table{{"source", "pulses"},
                                                {"max_error_ns", config.max_reference_error_ns}});

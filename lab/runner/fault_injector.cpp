@@ -5,6 +5,7 @@
 #include "lab/model/gnss_receiver.hpp"
 #include "lab/model/oscillator.hpp"
 #include "lab/runner/daemon_config_writer.hpp"
+#include "lab/runner/frequency_reporter.hpp"
 #include "lab/shared_state/true_time.hpp"
 #include "util/file_writer.hpp"
 
@@ -48,6 +49,8 @@ FaultInjector::FaultInjector(const RunContext& context, ProcessTable& processes,
       disks_(context.directory, transitions_) {
   for (const NodeIndex node : context.nodes) {
     const ScenarioNode& entry = context.scenario.nodes[node];
+    if (entry.frequency_reference)
+      frequency_reporters_.push_back(start_frequency_reporter(context, node));
     if (entry.role != Role::kGrandmaster && !entry.gnss_error_ns) continue;
     const auto read_pulse_delay = [context] {
       return compute_pulse_delay(std::max(read_true_time(context.state), ScenarioTime{}));

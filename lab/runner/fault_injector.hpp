@@ -41,6 +41,7 @@ class FaultInjector {
   std::size_t next_index_ = 0;
   NodeDisks disks_;
   std::map<NodeIndex, LeaseRenewer> lease_renewers_;
+  std::vector<std::jthread> frequency_reporters_;
   std::map<NodeIndex, ScenarioTime> start_times_;  ///< Of the nodes whose configuration is edited.
   Duration max_lag_{};
 };

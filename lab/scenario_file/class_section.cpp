@@ -54,6 +54,7 @@ void read_declared_oscillator(const TomlTable& table, OscillatorClass& model) {
       table.get_number("max_wander_ppb", limits.max_wander_ppb, kFrequencyRange);
   model.declared_max_error_ns = table.find_number("max_error_ns", {0, 1e9});
   model.declared_max_steering_ppb = table.find_number("max_steering_ppb", kFrequencyRange);
+  model.declared_max_detection_s = table.find_number("max_detection_s", {0, 600});
   model.declared_healthy_holdover_ns = table.get_number("healthy_holdover_ns", 0, {0, 1e9});
 }
 

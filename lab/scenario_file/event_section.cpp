@@ -170,6 +170,13 @@ void read_action_keys(const TomlTable& table, const Scenario& scenario, Scenario
       return;
     case EventAction::kReferenceLoss:
       return read_reference_loss(table, scenario, event);
+    case EventAction::kFrequencyReferenceLoss:
+      for (const NodeIndex node : event.nodes) {
+        if (scenario.nodes[node].frequency_reference) continue;
+        table.throw_error("nodes", fmt::format("must have a frequency_reference, which {:?} lacks",
+                                               scenario.nodes[node].name));
+      }
+      return;
     case EventAction::kReconfigure:
       return read_reconfigure(table, scenario, event);
     case EventAction::kDeleteFiles:

@@ -66,6 +66,12 @@ ScenarioNode read_node(const TomlTable& table, const Scenario& scenario) {
         scenario.oscillator_classes[node.oscillator_class].declared_max_error_ns.value_or(
             NodeConfig{}.max_reference_error_ns);
   }
+  if (const auto value = table.find_value("frequency_reference")) {
+    node.frequency_reference = read_class_index(*value, scenario.oscillator_classes, "oscillator");
+    if (node.role == Role::kGrandmaster) value->throw_error("is not allowed for a grandmaster");
+    if (!scenario.oscillator_classes[*node.frequency_reference].declared_max_detection_s)
+      value->throw_error("must name a class with declared.max_detection_s");
+  }
   node.third_party = table.get_boolean("third_party", false);
   if (node.third_party && (node.role != Role::kGrandmaster || scenario.authentication)) {
     table.throw_error("third_party", "requires role = \"grandmaster\" and authentication = false");

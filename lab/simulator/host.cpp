@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "lab/model/config_edits.hpp"
+#include "lab/model/frequency_reference.hpp"
 #include "lab/model/gnss_receiver.hpp"
 
 namespace synctree::lab {
@@ -17,6 +18,8 @@ constexpr Duration kMaxIdleTime = 250ms;
 constexpr Duration kServerPrefetchHorizon = 8ms;
 /// As with the feeder, a lease ends this long after the next pulse was due.
 constexpr Duration kLeaseMargin = 1s;
+/// As with the feeder of a frequency reference.
+constexpr Duration kFrequencyReportInterval = 500ms;
 /// As in the daemon's `StateSaver` and `HealthMonitor`.
 constexpr Duration kFirstSaveDelay = 10ms;
 constexpr Duration kPageCheckInterval = 1s;
@@ -39,6 +42,10 @@ Host::Host(const SimulationContext& context, NodeIndex node, Outbox& outbox, Pre
       oscillator_(describe_oscillator(context.scenario, node)),
       port_(context, node, oscillator_, outbox, prefetcher),
       page_(context, node) {
+  if (context.scenario.nodes[node].frequency_reference) {
+    reported_spans_ = describe_oscillator(context.scenario, node).reported_spans;
+    frequency_report_time_ = {};
+  }
   std::ranges::reverse(transitions_);
   if (!transitions_.empty()) transition_time_ = transitions_.back().time;
   if (context.scenario.nodes[node].has_ethernet_ports())
@@ -251,6 +258,7 @@ void Host::run_process() {
   if ((role_ == Role::kGrandmaster || has_receiver_) && time_ >= lease_renewal_time_)
     renew_reference_lease();
   if (site_ports_) site_ports_->deliver_input(time_, now_, process_->get_node());
+  if (time_ >= frequency_report_time_) report_frequency_reference();
   port_.deliver_input(time_, now_, *process_);
   prefetcher_.load_portion();
   if (now_.monotonic >= process_->get_next_timeout()) process_->handle_timeout(now_);
@@ -281,6 +289,13 @@ void Host::renew_reference_lease() {
                                        .confirmed_duration = pulse_delay,
                                        .measurement_time = now_.monotonic});
   lease_renewal_time_ = time_ + pulse_delay;
+}
+
+void Host::report_frequency_reference() {
+  frequency_report_time_ = time_ + kFrequencyReportInterval;
+  if (const auto start = find_presence_start(reported_spans_, time_))
+    process_->get_node().add_frequency_report(
+        now_, {oscillator_.read_monotonic_time(*start), now_.monotonic});
 }
 
 void Host::update_state_file() {

@@ -72,6 +72,7 @@ class Host final : public NodeOutput {
   void record_first_service();
   void run_process();
   void renew_reference_lease();
+  void report_frequency_reference();
   void update_state_file();
   void schedule_wake_up();
 
@@ -93,6 +94,7 @@ class Host final : public NodeOutput {
   ScenarioTime wake_time_{};
   ScenarioTime transition_time_ = kNever;
   ScenarioTime lease_renewal_time_{};
+  ScenarioTime frequency_report_time_ = kNever;
   ScenarioTime save_time_{};
   ScenarioTime page_check_time_ = kNever;
   ScenarioTime status_log_time_{};
@@ -111,6 +113,7 @@ class Host final : public NodeOutput {
   Declarations declarations_;
   std::vector<std::size_t> parent_indices_;      ///< Of each configured parent, in the scenario.
   std::map<std::uint32_t, FileBackup> backups_;  ///< By event index.
+  std::vector<TimeSpan> reported_spans_;         ///< Of the frequency reference.
 };
 
 }  // namespace synctree::lab

@@ -12,6 +12,7 @@
 #include "lab/sweep/random_disasters.hpp"
 #include "lab/sweep/random_events.hpp"
 #include "lab/sweep/random_faults.hpp"
+#include "lab/sweep/random_frequency.hpp"
 #include "lab/sweep/random_operations.hpp"
 #include "lab/sweep/random_outage.hpp"
 #include "lab/sweep/random_overload.hpp"
@@ -194,6 +195,11 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
   RandomChoices overload_random(derive_seed(derive_seed(seed, index), 39));
   if (!options.uses_basic_keys && !result.is_surveyed && overload_random.draw_bernoulli(0.2))
     add_overload(overload_random, schedule);
+  RandomChoices frequency_random(derive_seed(derive_seed(seed, index), 8264));
+  if (!options.uses_basic_keys && frequency_random.draw_bernoulli(0.15))
+    redraw_until(true, schedule, [&](Schedule& candidate) {
+      add_frequency_references(frequency_random, candidate);
+    });
   if (options.breaks_limits) {
     redraw_until(false, schedule, [&](Schedule& candidate) {
       result.fault_kind = add_fault(random, candidate);

@@ -15,6 +15,8 @@ class ScheduleFormatter {
     std::string text = fmt::format(R"(name = "{}", role = "{}")", node.name, to_string(node.role));
     if (!node.parents.empty()) text += fmt::format(", parents = {}", list_names(node.parents));
     text += define_class("oscillator", "oscillator", node.name, node.oscillator);
+    text += define_class("frequency_reference", "oscillator", node.name + "-synce",
+                         node.frequency_reference);
     text += define_path_classes(node, node.name);
     return fmt::format("  {{ {}{} }},\n", text, node.keys);
   }

@@ -40,6 +40,7 @@ struct ScheduleNode {
   Role role = Role::kRadio;
   std::vector<std::size_t> parents;
   std::string oscillator;
+  std::string frequency_reference;
   std::string link;
   std::string burst_down;
   std::string burst_up;

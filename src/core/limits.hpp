@@ -19,6 +19,15 @@ struct OscillatorLimits {
   friend bool operator==(const OscillatorLimits&, const OscillatorLimits&) = default;
 };
 
+/// What the operator declares about a frequency reference, such as SyncE.
+struct FrequencyReferenceLimits {
+  OscillatorLimits frequency;  ///< Those of the oscillator while it follows the reference.
+  double max_detection_s = 0;  ///< The feeder sees every loss within this time.
+
+  friend bool operator==(const FrequencyReferenceLimits&,
+                         const FrequencyReferenceLimits&) = default;
+};
+
 /// What the operator declares about the path to one parent.
 struct PathLimits {
   std::optional<double> max_asymmetry_ns;  ///< Limit on half the difference of the delay floors.

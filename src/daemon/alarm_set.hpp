@@ -15,6 +15,7 @@ enum class Alarm : std::uint8_t {
   kClockPageLost,
   kDuplicateIdentity,
   kFloorLowered,
+  kFrequencyReferenceContradicted,
   kLeapTableOutdated,
   kLockDelayed,
   kStateFileOutdated,
@@ -22,8 +23,9 @@ enum class Alarm : std::uint8_t {
   kUtcOffsetUnknown
 };
 inline constexpr std::array kAlarmNames{
-    "cannot_lock",         "clients_preempted",   "clock_page_lost", "duplicate_identity",
-    "floor_lowered",       "leap_table_outdated", "lock_delayed",    "state_file_outdated",
+    "cannot_lock",         "clients_preempted", "clock_page_lost",
+    "duplicate_identity",  "floor_lowered",     "frequency_reference_contradicted",
+    "leap_table_outdated", "lock_delayed",      "state_file_outdated",
     "utc_offset_conflict", "utc_offset_unknown"};
 
 class AlarmSet {

@@ -202,6 +202,8 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
     set_draining(command == "drain");
   } else if (command == "renew-reference") {
     renew_reference(request);
+  } else if (command == "frequency-report") {
+    add_frequency_report(request);
   } else if (command == "reference-pulse") {
     get_leased_reference().add_pulse(read_pulse(request));
   } else if (command == "revoke-reference") {
@@ -211,6 +213,17 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
     throw ControlError(fmt::format("unknown command {:?}", command));
   }
   return Json::object();
+}
+
+void Daemon::add_frequency_report(const Json& request) {
+  if (!config_.node.frequency_reference)
+    throw ControlError("the configuration has no [frequency_reference]");
+  const auto read_time = [&](const char* key) {
+    return MonotonicTime{Duration{get_integer(request, key, -kMaxPulseTime.count(),
+                                              read_monotonic_time().time_since_epoch().count())}};
+  };
+  const FrequencyReport report{read_time("start_ns"), read_time("end_ns")};
+  runtime_.call_node([&](Node& node, Instant now) { node.add_frequency_report(now, report); });
 }
 
 NodeStatus Daemon::get_node_status() {

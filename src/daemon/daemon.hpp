@@ -50,6 +50,7 @@ class Daemon {
   void reset_clock();
   void adopt_suspect();
   void set_draining(bool draining);
+  void add_frequency_report(const Json& request);
   void renew_reference(const Json& request);
   ReferenceMonitor& get_leased_reference();
 

@@ -41,6 +41,13 @@ void HealthMonitor::run_checks() {
   const NodeStatus status = runtime_.get_status();
   check_identities(status);
   alarms_.update_alarm(Alarm::kFloorLowered, describe_lowered_floors(status.parents));
+  std::optional<std::string> message;
+  if (status.frequency_reference == FrequencyReferenceState::kContradicted) {
+    message =
+        "the node's sources contradict the limits in [frequency_reference], so the reference is "
+        "not used; check its feeder, its upstream clock and the grandmasters";
+  }
+  alarms_.update_alarm(Alarm::kFrequencyReferenceContradicted, message);
   check_preemptions(status.server);
 }
 

@@ -43,6 +43,7 @@ struct CombinerRecord {
   std::optional<Checkpoint> checkpoint;  ///< Empty before the first lock, and on a grandmaster.
   CombinerState state;
   std::vector<SourceRecord> sources;
+  std::optional<TimeSet> syntonized_set;  ///< See `SyntonizedSet::get_set`.
 
   [[nodiscard]] CombinerEvidence export_evidence() const;
   [[nodiscard]] static CombinerRecord from_evidence(const CombinerEvidence& evidence);

@@ -2,10 +2,12 @@
 // those sets contain the truth. The numbered rules of docs/error-bound.md handle a broken limit.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "integrity/combiner_record.hpp"
 #include "integrity/edit_step.hpp"
+#include "integrity/frequency_reference.hpp"
 #include "integrity/source_bound.hpp"
 #include "proof/edit_log.hpp"
 
@@ -24,6 +26,16 @@ class SourceCombiner {
   /// The sources, the most preferred first, must outlive their use, and the previous ones this
   /// call. A new source takes over the record of an earlier one with its key.
   void set_sources(std::vector<SourceBound*> sources);
+
+  void declare_frequency_reference(const std::optional<FrequencyReferenceLimits>& limits);
+  /// Ignores `report` if no reference is declared.
+  void add_frequency_report(Instant now, const FrequencyReport& report);
+  /// Null if none is declared.
+  [[nodiscard]] const FrequencyReference* get_frequency_reference() const {
+    return frequency_reference_.get();
+  }
+  /// Returns `set`, narrowed by what the frequency reference has added until the last decision.
+  [[nodiscard]] TimeSet syntonize_set(const TimeSet& set) const;
 
   /// Decides which sources are suspects. Call it after their `update_set`.
   void assess_sources(Instant now);
@@ -138,6 +150,13 @@ class SourceCombiner {
   void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
                                const std::optional<TimeSet>& hull) const;
 
+  [[nodiscard]] FrequencyReference::Generation get_generation() const {
+    return {state_.withdrawal_count, state_.revocation_time, adoption_count_};
+  }
+  void cover_syntonized_jump(double max_jump_ns);
+  [[nodiscard]] TimeResult syntonize_result(MonotonicTime now, TimeResult result);
+
+  std::unique_ptr<FrequencyReference> frequency_reference_;
   bool is_relay_;
   EditLog* edits_;
   bool has_majority_ = false;

@@ -32,6 +32,8 @@ void SourceCombiner::restore_record(MonotonicTime now, const CombinerRecord& rec
   state_ = record.state;
   assessment_time_ = now;
   removed_sources_ = record.sources;
+  if (frequency_reference_ && record.syntonized_set)
+    frequency_reference_->restore_set(get_generation(), *record.syntonized_set);
   for (SourceBound* source : sources_) restore_source(*source);
 }
 
@@ -41,6 +43,8 @@ CombinerRecord SourceCombiner::export_record() const {
   record.sources.reserve(sources_.size() + removed_sources_.size());
   for (const SourceBound* source : sources_) record.sources.push_back(source->export_record());
   record.sources.insert(record.sources.end(), removed_sources_.begin(), removed_sources_.end());
+  if (frequency_reference_)
+    record.syntonized_set = frequency_reference_->export_set(get_generation());
   return record;
 }
 
@@ -161,6 +165,7 @@ void SourceCombiner::process_revocations(MonotonicTime now) {
 void SourceCombiner::handle_oscillator_jump(double max_jump_ns, JumpKind kind) {
   widen_checkpoint(max_jump_ns);
   edit_step_.end_measurement();
+  cover_syntonized_jump(max_jump_ns);
   jump_time_ = MonotonicTime::max();
   for (SourceBound* source : sources_) {
     if (source->link_) source->link_->handle_jump(kind);
@@ -187,6 +192,7 @@ void SourceCombiner::reset_time() {
 }
 
 void SourceCombiner::clear_evidence() {
+  if (frequency_reference_) frequency_reference_->clear_contradiction();
   // As at an adoption, the time served so far may have been wrong for longer than a horizon.
   if (is_relay_) {
     state_.revocation_time = assessment_time_;

@@ -119,7 +119,7 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
   }
   calibrate_links(active, served.time);
   describe_active_source(now, active, own_set, served);
-  return TimeResult{own_set, served};
+  return syntonize_result(now.monotonic, {own_set, served});
 }
 
 void SourceCombiner::record_first_lock() {

@@ -13,6 +13,7 @@ namespace synctree {
   limits.oscillator.max_wander_ppb =
       config.declared_wander_ppb.value_or(config.oscillator.max_wander_ppb);
   limits.driver = config.driver;
+  limits.frequency_reference = config.frequency_reference;
   return limits;
 }
 

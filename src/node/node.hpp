@@ -72,6 +72,8 @@ class Node {
   void set_reference_lease(Instant now, const ReferenceLease& lease);
   /// Needs `has_local_reference`.
   void add_reference_pulse(Instant now, const ReferencePulse& pulse);
+  /// Needs `frequency_reference`.
+  void add_frequency_report(Instant now, const FrequencyReport& report);
   /// `config` keeps the role, identity and oscillator. Unchanged parents keep their measurements.
   void reconfigure(Instant now, const NodeConfig& config);
   void set_draining(bool draining);

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "clock/clock_record.hpp"
+#include "integrity/frequency_reference.hpp"
 #include "integrity/source_bound.hpp"
 #include "ptp/multicast/port_config.hpp"
 #include "ptp/responder/server.hpp"
@@ -68,6 +69,7 @@ struct NodeStatus {
   std::optional<ReferenceStatus> local_reference;
   Premises premises;
   std::vector<EthernetPortStatus> ethernet_ports;
+  std::optional<FrequencyReferenceState> frequency_reference;
 
   [[nodiscard]] const ParentStatus* find_active_parent() const {
     const auto parent = std::ranges::find_if(parents, &ParentStatus::active);

@@ -80,8 +80,17 @@ bool has_removed_declaration(const SourceLimits& declared, const SourceLimits& e
 
 }  // namespace
 
+bool implies_limits(const std::optional<FrequencyReferenceLimits>& declared,
+                    const std::optional<FrequencyReferenceLimits>& earlier) {
+  return !earlier || (declared && implies_limits(declared->frequency, earlier->frequency) &&
+                      declared->max_detection_s <= earlier->max_detection_s);
+}
+
 std::optional<Revocation> find_revocation(const SourceLimits& declared, const SourceLimits& earlier,
                                           double floor_ns, Duration holdover_duration) {
+  // A set can rest on those limits for any length of time.
+  if (!implies_limits(declared.frequency_reference, earlier.frequency_reference))
+    return Revocation{};
   const Duration duration = kHorizon + holdover_duration;
   // The node's timestamp limit also stands for that of a third party.
   const double shift_ns =

@@ -36,6 +36,7 @@ struct SourceLimits {
   bool no_synctree_ancestor = false;
   /// Empty unless the node steers its PHC, and in a record that did not store it.
   std::optional<DriverLimits> driver;
+  std::optional<FrequencyReferenceLimits> frequency_reference;
 
   friend bool operator==(const SourceLimits&, const SourceLimits&) = default;
 };
@@ -52,6 +53,9 @@ struct Revocation {
   double shift_ns = kMaxDeclarationErrorNs;  ///< How far the edit can move the source's time.
   RevocationOrigin origin = RevocationOrigin::kLocal;
 };
+
+[[nodiscard]] bool implies_limits(const std::optional<FrequencyReferenceLimits>& declared,
+                                  const std::optional<FrequencyReferenceLimits>& earlier);
 
 /// Empty if `declared` implies `earlier`. `floor_ns` is the round trip that the sets rested on.
 /// For `holdover_duration`, only the frequency limits of `earlier` have bounded the time.

@@ -38,6 +38,16 @@ bool are_all_votes_over_budget(const CandidateList& candidates, double phase_bud
   });
 }
 
+/// The errors that steering adds to the oscillator's wander add to the reference's too.
+std::optional<FrequencyReferenceLimits> make_frequency_limits(const NodeConfig& config) {
+  std::optional<FrequencyReferenceLimits> limits = config.frequency_reference;
+  const double wander_ppb = config.oscillator.max_wander_ppb;
+  if (limits)
+    limits->frequency.max_wander_ppb +=
+        wander_ppb - config.declared_wander_ppb.value_or(wander_ppb);
+  return limits;
+}
+
 }  // namespace
 
 ParentFollower::ParentFollower(MonotonicTime now, const NodeConfig& config, MessagePort& port,
@@ -98,6 +108,7 @@ void ParentFollower::apply_parent_list() {
   std::vector<SourceBound*> bounds;
   for (TimeSource* source : time_sources_) bounds.push_back(&source->get_bound());
   combiner_.set_sources(std::move(bounds));
+  combiner_.declare_frequency_reference(make_frequency_limits(config_));
   declare_limits();
 }
 
@@ -181,7 +192,8 @@ void ParentFollower::add_objections(MonotonicTime now, const ClientObjections& o
 void ParentFollower::select_parent(Instant now) {
   for (TimeSource* source : time_sources_) source->update_time(now);
   combiner_.assess_sources(now);
-  const std::optional<TimeSet> checkpoint = combiner_.compute_checkpoint(now.oscillator);
+  std::optional<TimeSet> checkpoint = combiner_.compute_checkpoint(now.oscillator);
+  if (checkpoint) checkpoint = combiner_.syntonize_set(*checkpoint);
   for (const auto& source : sources_) {
     const std::optional<SourceEstimate>& estimate = source->get_estimate();
     source->get_candidate().update_condition(
@@ -210,7 +222,7 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
   TimeState state{.adoption_count = combiner_.get_adoption_count(),
                   .is_disputed = combiner_.has_alarm(),
                   .is_quiet = selector_.is_quiet(now.monotonic)};
-  if (result) describe_time(*result, fuse_sources(now, state.target), state);
+  if (result) describe_time(now.monotonic, *result, fuse_sources(now, state.target), state);
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_)) {
     // A relay must lock before it serves, so a start in holdover would only cost it its step.
     state.target.may_start_in_holdover =
@@ -284,7 +296,7 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
   TimeState state{.adoption_count = combiner_.get_adoption_count(),
                   .is_disputed = combiner_.has_alarm(),
                   .is_quiet = selector_.is_quiet(now.monotonic)};
-  describe_time(result, reference_->compute_estimate(now.oscillator), state);
+  describe_time(now.monotonic, result, reference_->compute_estimate(now.oscillator), state);
   // The parents have a horizon to outvote a spoofed receiver.
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_) &&
       reference_->get_healthy_duration(now.monotonic) < kHorizon &&
@@ -301,10 +313,17 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
   return state;
 }
 
-void ParentFollower::describe_time(const TimeResult& result,
+void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
                                    const std::optional<SourceEstimate>& source, TimeState& state) {
-  const TimeEstimate estimate =
-      steering_.update_estimate(result.own_set, source, config_.phase_budget_ns);
+  TimeSet set = result.own_set;
+  // The set allows for a recent loss of the frequency reference, which the steering need not.
+  const FrequencyReference* const reference = combiner_.get_frequency_reference();
+  if (const auto rate_ppb =
+          reference != nullptr ? reference->find_likely_rate_ppb(now) : std::nullopt) {
+    set = {set.get_anchor(), set.get_origin(), set.compute_error_ns(set.get_origin()),
+           set.get_rate_ppb().intersect(*rate_ppb).value_or(set.get_rate_ppb()), set.get_limits()};
+  }
+  const TimeEstimate estimate = steering_.update_estimate(set, source, config_.phase_budget_ns);
   state.status.served = result.served;
   state.status.estimate = result.own_set.clamp(estimate.time, estimate.rate_ppb);
   state.target.time = {result.served.time, state.status.estimate};
@@ -393,6 +412,8 @@ std::uint32_t ParentFollower::find_awaited_sources() const {
 void ParentFollower::describe_parents(Instant now, NodeStatus& status) const {
   status.active_exchange_count = active_exchange_count_;
   status.parent_change_count = parent_change_count_;
+  if (const FrequencyReference* reference = combiner_.get_frequency_reference())
+    status.frequency_reference = reference->get_state(now.monotonic);
   if (reference_) status.local_reference = reference_->get_status(now, status.clock);
   for (const auto& source : sources_) {
     const Candidate& candidate = source->get_candidate();

@@ -71,6 +71,9 @@ class ParentFollower {
   [[nodiscard]] bool has_urgent_input() const {
     return std::ranges::any_of(sources_, &Source::has_urgent_input);
   }
+  void add_frequency_report(Instant now, const FrequencyReport& report) {
+    combiner_.add_frequency_report(now, report);
+  }
   bool adopt_suspect(Instant now) { return combiner_.adopt_suspect(now); }
   void record_first_lock() { combiner_.record_first_lock(); }
   void reset_time(MonotonicTime now);
@@ -101,8 +104,8 @@ class ParentFollower {
   /// Returns the weighted mean of the parents that steer, and names its standbys in `target`.
   [[nodiscard]] std::optional<SourceEstimate> fuse_sources(Instant now, ClockTarget& target);
   [[nodiscard]] TimeState follow_reference(Instant now, const ClockRecord& record, bool has_locked);
-  void describe_time(const TimeResult& result, const std::optional<SourceEstimate>& source,
-                     TimeState& state);
+  void describe_time(MonotonicTime now, const TimeResult& result,
+                     const std::optional<SourceEstimate>& source, TimeState& state);
   void describe_route(Instant now, const Candidate& active, bool has_locked, TimeState& state);
 
   const NodeConfig& config_;

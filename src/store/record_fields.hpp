@@ -54,9 +54,10 @@ SYNCTREE_DEFINE_FIELDS(ParentDeclarations, source_key, interface_name, path, del
 SYNCTREE_DEFINE_FIELDS(Declarations, port, oscillator, max_timestamp_error_ns,
                        max_reference_error_ns, parents)
 SYNCTREE_DEFINE_FIELDS(DriverLimits, resolution_ppb, keeps_adjustment)
+SYNCTREE_DEFINE_FIELDS(FrequencyReferenceLimits, frequency, max_detection_s)
 SYNCTREE_DEFINE_FIELDS(SourceLimits, oscillator, max_timestamp_error_ns, path, delay_asymmetry_ns,
                        max_error_ns, max_steering_ppb, allows_holdover, tai_offset_s, remote_clock,
-                       holdover_budget_ns, no_synctree_ancestor, driver)
+                       holdover_budget_ns, no_synctree_ancestor, driver, frequency_reference)
 SYNCTREE_DEFINE_FIELDS(Premises, process_id, revocation_count, limit_digest, implied_digest,
                        revocation_time_ms, edit_time_ms, shift_sum, is_version_1)
 SYNCTREE_DEFINE_FIELDS(ParentPremises, last, known_time_ms, shift_base)
@@ -80,7 +81,7 @@ SYNCTREE_DEFINE_FIELDS(CombinerEvidence, withdrawal_count, sources)
 SYNCTREE_DEFINE_FIELDS(CombinerState, first_lock_time, grandmaster, steps_removed, withdrawal_count,
                        revocation_time)
 SYNCTREE_DEFINE_FIELDS(Checkpoint, set, time)
-SYNCTREE_DEFINE_FIELDS(CombinerRecord, checkpoint, state, sources)
+SYNCTREE_DEFINE_FIELDS(CombinerRecord, checkpoint, state, sources, syntonized_set)
 SYNCTREE_DEFINE_FIELDS(CheckpointRecord, page_epoch, oscillator_epoch, combiner, store_time, edits)
 
 /// A `SourceState` is stored as an object with one of these keys.

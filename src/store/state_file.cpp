@@ -51,8 +51,8 @@ nlohmann::json format_route(const RouteCalibration& route) {
 /// The keys that an earlier release may omit.
 constexpr auto kAddedKeys = std::to_array<std::string_view>(
     {"source_keys", "queueing_ns", "holdover_budget_ns", "no_synctree_ancestor", "driver",
-     "max_round_trip_change_ns", "cooling_allowance_ns", "premises", "is_adoptable",
-     "is_corroborated", "has_jumped", "conflicting_keys", "explained_ns"});
+     "frequency_reference", "max_round_trip_change_ns", "cooling_allowance_ns", "premises",
+     "is_adoptable", "is_corroborated", "has_jumped", "conflicting_keys", "explained_ns"});
 
 /// Throws unless `value` has each key of `expected`, at any depth. A later release may add keys,
 /// and only a damaged name gives both a missing key and an unknown one.

@@ -11,6 +11,7 @@
 #include "clock/published_clock.hpp"
 #include "daemon/config/config_reload.hpp"
 #include "daemon/config/lock_feasibility.hpp"
+#include "daemon/control/frequency_client.hpp"
 #include "feeder/feeder.hpp"
 #include "feeder/gpsd_parser.hpp"
 #include "feeder/ts2phc_parser.hpp"
@@ -151,6 +152,16 @@ void feed_reference(const CommandOptions& options, const std::string& program,
   feed_pulses(client, utc_data, [&](const std::string& line, const HostClocks& clocks) {
     return program == "gpsd" ? gpsd.parse_line(line, clocks) : ts2phc.parse_line(line, clocks);
   });
+}
+
+void feed_synce4l(const CommandOptions& options, const Synce4lOptions& synce4l) {
+  feed_frequency_reference(create_client(options), synce4l);
+}
+
+void confirm_frequency_reference(const CommandOptions& options, double duration_s) {
+  const auto now = std::chrono::steady_clock::now();
+  report_frequency_reference(create_client(options), {now - from_seconds(duration_s), now});
+  print_confirmation(options, "Frequency reference confirmed.");
 }
 
 void renew_reference(const CommandOptions& options, const LeaseRequest& request) {

@@ -6,6 +6,7 @@
 
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/control/reference_client.hpp"
+#include "feeder/frequency_feeder.hpp"
 
 namespace synctree {
 
@@ -30,6 +31,9 @@ void print_calibrations(const CommandOptions& options);
 void feed_reference(const CommandOptions& options, const std::string& program,
                     const LeaseRequest& utc_data);
 void renew_reference(const CommandOptions& options, const LeaseRequest& request);
+void feed_synce4l(const CommandOptions& options, const Synce4lOptions& synce4l);
+/// Reports that the frequency reference has been present for the last `duration_s`.
+void confirm_frequency_reference(const CommandOptions& options, double duration_s);
 /// Sends a `command` that has no arguments and no result.
 void send_command(const CommandOptions& options, const std::string& command,
                   const std::string& confirmation);

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "daemon/config/command_line.hpp"
+#include "feeder/synce4l_client.hpp"
 #include "synctreectl/commands.hpp"
 
 namespace synctree {
@@ -85,12 +86,42 @@ void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest
   });
 }
 
+void add_frequency_commands(CLI::App& app, CommandOptions& options, Synce4lOptions& synce4l) {
+  constexpr double kMaxPresenceS = 1e9;
+  constexpr int kMaxUsableLevel = 0xE;
+  auto* reference = app.add_subcommand("frequency-reference", "Report the presence of SyncE");
+  require_command(*reference);
+  auto* feed = reference->add_subcommand("feed", "Follow the quality level of synce4l");
+  feed->callback([&] { feed_synce4l(options, synce4l); });
+  feed->add_option("device", synce4l.device_name, "The device's name in synce4l's configuration")
+      ->required()
+      ->check([](const std::string& name) {
+        return name.empty() || name.size() > kMaxSynce4lNameLength
+                   ? fmt::format("must have 1 to {} bytes", kMaxSynce4lNameLength)
+                   : "";
+      });
+  feed->add_option("--synce4l-socket", synce4l.socket_path, "Its smc_socket_path")
+      ->capture_default_str();
+  feed->add_option("--accept", synce4l.accepted_levels,
+                   "The SSM codes that meet the declared limits")
+      ->delimiter(',')
+      ->check(CLI::Range(0, kMaxUsableLevel))
+      ->capture_default_str();
+  auto* confirm = reference->add_subcommand("confirm", "Declare that no loss has been seen lately");
+  auto* duration = confirm->add_option("--duration-s", "For how long, until now")
+                       ->required()
+                       ->transform(make_range_validator(0.0, kMaxPresenceS));
+  confirm->callback(
+      [&, duration] { confirm_frequency_reference(options, duration->as<double>()); });
+}
+
 }  // namespace
 }  // namespace synctree
 
 int main(int argument_count, char** arguments) {
   synctree::CommandOptions options;
   synctree::LeaseRequest lease_request;
+  synctree::Synce4lOptions synce4l;
   CLI::App app("Inspects and controls a running synctreed.", "synctreectl");
   app.fallthrough();
   app.set_version_flag("--version", "synctreectl " SYNCTREE_VERSION);
@@ -102,6 +133,7 @@ int main(int argument_count, char** arguments) {
   synctree::add_query_commands(app, options);
   synctree::add_control_commands(app, options);
   synctree::add_reference_commands(app, options, lease_request);
+  synctree::add_frequency_commands(app, options, synce4l);
   synctree::require_command(app);
   return synctree::run_command_line(app, argument_count, arguments);
 }

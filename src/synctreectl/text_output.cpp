@@ -107,6 +107,8 @@ std::string format_status(const Json& status) {
   }
   if (const Json reference = status.value("local_reference", Json()); !reference.empty())
     rows.push_back({"Local reference", format_member(reference, "condition")});
+  if (const Json state = status.value("frequency_reference", Json()); state.is_string())
+    rows.push_back({"SyncE", state.get<std::string>()});
   if (status.value("healthy_holdover", false))
     rows.push_back({"Reference", "lost; the grandmaster is within its healthy_holdover_ns"});
   if (status.at("disputed") == true) {

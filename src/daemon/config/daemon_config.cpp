@@ -273,6 +273,26 @@ std::vector<ParentConfig> read_parents(const TomlTable& root, const DaemonConfig
   return parents;
 }
 
+std::optional<FrequencyReferenceLimits> read_frequency_reference(const TomlTable& root,
+                                                                 const DaemonConfig& config) {
+  constexpr NumberRange kDetectionRangeS{0, 600};
+  const std::optional<TomlValue> value = root.find_value("frequency_reference");
+  if (!value) return std::nullopt;
+  if (config.node.role == Role::kGrandmaster)
+    value->throw_error(R"(is not allowed with role = "grandmaster")");
+  if (config.runtime.timestamp_mode == TimestampMode::kSoftware) {
+    value->throw_error(
+        R"(requires network.timestamping = "hardware", because the reference drives the PHC and not the system clock)");
+  }
+  const TomlTable table = value->to_table();
+  return FrequencyReferenceLimits{
+      {table.get_value("max_offset_ppb").to_number(kPpbRange),
+       table.get_number("max_drift_ppb_per_s", config.node.oscillator.max_drift_ppb_per_s,
+                        kPpbRange),
+       table.get_value("max_wander_ppb").to_number(kPpbRange)},
+      table.get_value("max_detection_s").to_number(kDetectionRangeS)};
+}
+
 void read_top_level(const TomlTable& root, NodeConfig& node) {
   node.role = read_enum(root.get_value("role"), Role::kRadio);
   node.phase_budget_ns = root.get_number("phase_budget_ns", node.phase_budget_ns, {1, 1e9});
@@ -544,6 +564,8 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   config.node.port.identity = identity ? to_identity(*identity) : derive_identity(config.runtime);
   config.node.port.authentication = read_authentication(root, path);
   config.node.ethernet_ports = read_ethernet_ports(root);
+
+  config.node.frequency_reference = read_frequency_reference(root, config);
 
   const Role role = config.node.role;
   if (role == Role::kGrandmaster && root.find_value("parent")) {

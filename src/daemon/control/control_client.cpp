@@ -11,19 +11,6 @@
 namespace synctree {
 namespace {
 
-FileDescriptor connect_socket(const std::string& path, Duration timeout) {
-  FileDescriptor connection = create_unix_socket(SOCK_STREAM);
-  const timeval socket_timeout{timeout / 1s, timeout % 1s / 1us};
-  for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
-    check_system_call(
-        setsockopt(connection.get(), SOL_SOCKET, option, &socket_timeout, sizeof socket_timeout),
-        "cannot set the socket timeout");
-  }
-  check_system_call(connect(connection.get(), UnixAddress(path).get(), UnixAddress::kSize),
-                    "cannot connect to synctreed at " + path);
-  return connection;
-}
-
 std::string receive_line(int descriptor, const std::string& path) {
   std::string line;
   std::array<char, 16384> buffer{};
@@ -48,7 +35,8 @@ Json ControlClient::send_request(const std::string& command, Json arguments) con
   arguments["version"] = kControlProtocolVersion;
   arguments["command"] = command;
   const std::string request = arguments.dump() + '\n';
-  const FileDescriptor connection = connect_socket(socket_path_, timeout_);
+  const FileDescriptor connection =
+      connect_unix_socket(socket_path_, timeout_, "cannot connect to synctreed at " + socket_path_);
   check_system_call(send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL),
                     "cannot send to synctreed at " + socket_path_);
 

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <string>
 
+#include "core/time.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree {
@@ -34,6 +35,21 @@ class UnixAddress {
 [[nodiscard]] inline FileDescriptor create_unix_socket(int type) {
   return FileDescriptor(
       check_system_call(socket(AF_UNIX, type | SOCK_CLOEXEC, 0), "cannot create a Unix socket"));
+}
+
+/// Returns a stream socket on which each system call blocks for at most `timeout`.
+[[nodiscard]] inline FileDescriptor connect_unix_socket(const std::string& path, Duration timeout,
+                                                        std::string_view description) {
+  FileDescriptor connection = create_unix_socket(SOCK_STREAM);
+  const timeval socket_timeout{timeout / 1s, timeout % 1s / 1us};
+  for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO}) {
+    check_system_call(
+        setsockopt(connection.get(), SOL_SOCKET, option, &socket_timeout, sizeof socket_timeout),
+        "cannot set the socket timeout");
+  }
+  check_system_call(connect(connection.get(), UnixAddress(path).get(), UnixAddress::kSize),
+                    description);
+  return connection;
 }
 
 /// Returns a non-blocking socket at `path`, open to the user and group. Replaces the socket file of

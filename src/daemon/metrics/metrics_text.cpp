@@ -35,6 +35,8 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"utc_offset_seconds", "/utc_offset_s", "TAI minus UTC."},
     {"utc_offset_valid", "/utc_offset_valid", "1 if the grandmaster knows the UTC offset."},
     {"leap_seconds", "/leap_s", "Leap second at the end of this UTC day."},
+    {"frequency_reference_confirmed", "/frequency_reference_confirmed",
+     "1 while a feeder confirms the frequency reference."},
     {"healthy_holdover", "/healthy_holdover",
      "1 if locked to a grandmaster without its reference."},
     {"disputed", "/disputed", "1 if sources or the checkpoint contradict each other."},

@@ -145,6 +145,12 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"utc_offset_valid", properties.current_utc_offset_valid},
           {"leap_s", properties.get_leap_s()},
           {"healthy_holdover", status.clock.has_healthy_holdover},
+          {"frequency_reference",
+           status.frequency_reference ? Json(to_string(*status.frequency_reference)) : Json()},
+          {"frequency_reference_confirmed",
+           status.frequency_reference
+               ? Json(status.frequency_reference == FrequencyReferenceState::kConfirmed)
+               : Json()},
           {"disputed", status.disputed},
           {"serving", status.serving},
           {"draining", status.draining},

@@ -1,0 +1,42 @@
+#include "lab/sweep/random_frequency.hpp"
+
+#include "lab/sweep/random_events.hpp"
+
+namespace synctree::lab {
+namespace {
+
+/// The offset and the wander are at their limits, which are `scale` times those of a good chain.
+std::string draw_reference_class(RandomChoices& random, double scale) {
+  const double offset_ppb = random.draw_element({0.0, 0.01, 0.01, 16.0});
+  const double wander_ppb = scale * random.draw_element({0.0, 0.004, 0.04});
+  const int sign = random.draw_element({-1, 1});
+  const double period_s = random.draw_rounded({2, 1000});
+  return fmt::format(
+      "{{ constant_offset_ppb = {}, square_wander_ppb = {}, square_wander_period_s = {}, "
+      "declared = {{ max_offset_ppb = {}, max_drift_ppb_per_s = 0, max_wander_ppb = {}, "
+      "max_detection_s = {} }} }}",
+      sign * offset_ppb, sign * wander_ppb, period_s, offset_ppb, wander_ppb,
+      random.draw_element({0, 1, 5, 5, 30}));
+}
+
+}  // namespace
+
+void add_frequency_references(RandomChoices& random, Schedule& schedule) {
+  const double probability = random.draw_element({0.3, 1.0});
+  const double scale = random.draw_element({0.0, 0.1, 1.0, 1.0, 10.0});
+  ScheduleEvent common_loss = draw_event_span(random, schedule);
+  common_loss.action = EventAction::kFrequencyReferenceLoss;
+  for (std::size_t index = schedule.grandmaster_count; index < schedule.nodes.size(); ++index) {
+    if (!random.draw_bernoulli(probability)) continue;
+    schedule.nodes[index].frequency_reference = draw_reference_class(random, scale);
+    if (random.draw_bernoulli(0.5)) common_loss.targets.insert(index);
+    while (random.draw_bernoulli(0.4)) {
+      ScheduleEvent& loss = schedule.events.emplace_back(draw_event_span(random, schedule));
+      loss.action = EventAction::kFrequencyReferenceLoss;
+      loss.targets = {index};
+    }
+  }
+  if (!common_loss.targets.empty()) schedule.events.push_back(common_loss);
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,12 @@
+// Draws frequency references, and their losses.
+#pragma once
+
+#include "lab/sweep/random_choices.hpp"
+#include "lab/sweep/schedule.hpp"
+
+namespace synctree::lab {
+
+/// The result may break a limit, because a reference can wander more than a good oscillator.
+void add_frequency_references(RandomChoices& random, Schedule& schedule);
+
+}  // namespace synctree::lab
