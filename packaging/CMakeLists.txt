@@ -10,7 +10,8 @@ add_dependencies(product synctree frame_scheduler read_clock)
 if(builds_daemon)
   add_dependencies(product synctreed synctreectl)
   install(TARGETS synctreed synctreectl COMPONENT daemon)
-  install(FILES synctreed.service synctree-gpsd.service synctree-ts2phc.service
+  install(FILES synctreed.service synctree-gpsd.service synctree-synce4l.service
+    synctree-ts2phc.service
     DESTINATION lib/systemd/system COMPONENT daemon)
   install(FILES 80-synctree.preset DESTINATION lib/systemd/system-preset COMPONENT daemon)
   install(FILES 60-synctree.rules DESTINATION lib/udev/rules.d COMPONENT daemon)

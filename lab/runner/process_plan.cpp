@@ -69,6 +69,7 @@ FaultSchedule build_fault_schedule(const Scenario& scenario, NodeIndex node) {
 }  // namespace
 
 bool requires_daemon(const Scenario& scenario, NodeIndex node) {
+  if (scenario.nodes[node].frequency_reference) return true;
   return std::ranges::any_of(scenario.nodes[node].events, [&](std::uint32_t index) {
     return scenario.events[index].needs_daemon();
   });
