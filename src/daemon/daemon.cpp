@@ -11,6 +11,7 @@
 #include "daemon/config/lock_feasibility.hpp"
 #include "daemon/control/reference_client.hpp"
 #include "daemon/event_log.hpp"
+#include "daemon/metrics/ethernet_json.hpp"
 #include "daemon/metrics/limits_json.hpp"
 #include "daemon/metrics/status_json.hpp"
 #include "daemon/metrics/steered_status.hpp"
@@ -237,13 +238,15 @@ NodeStatus Daemon::get_node_status() {
 
 Json Daemon::get_status() {
   health_monitor_.run_checks();
-  Json status = encode_status(get_node_status(), runtime_.get_counters());
+  const NodeStatus node_status = get_node_status();
+  Json status = encode_status(node_status, runtime_.get_counters());
   status["phase_budget_ns"] = config_.node.phase_budget_ns;
   status["max_clients"] = config_.node.role == Role::kRadio ? 0 : config_.node.server.max_clients;
   const std::optional<AuthenticationConfig>& keys = config_.node.port.authentication;
   status["authentication"] = !keys ? "off" : keys->enforce ? "enforced" : "permissive";
   status["active_key_id"] = keys ? Json(keys->active_key_id) : Json();
   status["system_clock"] = encode_system_clocks(measure_system_clock(runtime_));
+  status["ethernet_ports"] = encode_ethernet_ports(node_status.ethernet_ports);
   status["limits"] = encode_limits(config_);
   status["config"] = encode_config_digest(config_.digest);
   status["alarms"] = alarms_.get_messages();
@@ -320,7 +323,9 @@ void Daemon::adopt_suspect() {
 }
 
 void Daemon::set_draining(bool draining) {
-  if (config_.node.role == Role::kRadio) throw ControlError("a radio has no clients to drain");
+  if (draining && config_.node.role == Role::kRadio &&
+      !config_.node.has_ethernet_port(EthernetRole::kServer))
+    throw ControlError("a radio has no clients to drain");
   if (runtime_.get_status().draining == draining) return;
   runtime_.call_node([=](Node& node, Instant /*now*/) { node.set_draining(draining); });
   log_event(LogLevel::kInfo, draining ? "drain_started" : "drain_ended", Json::object());

@@ -47,13 +47,14 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
   if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
 
   max_rate_hz_ = 0;
-  // A two-step transparent clock without the key would invalidate each short reply by setting its
-  // twoStepFlag, so no authentic message could reveal it.
-  const auto& authentication = config_.port.authentication;
-  const bool has_keyless_clocks = authentication && authentication->association.allow_mutable;
   const bool is_relay = config_.role == Role::kRelay;
   for (const auto& source : sources_) {
     ParentSession& session = source->get_session();
+    // A two-step transparent clock without the key would invalidate each short reply by setting its
+    // twoStepFlag, so no authentic message could reveal it.
+    const auto& authentication =
+        config_.port.select_authentication(session.get_config().endpoint.address);
+    const bool has_keyless_clocks = authentication && authentication->association.allow_mutable;
     const bool is_primary = source == &primary;
     // A full server admits an active client in place of a standby. So a node without a working
     // parent asks as an active client wherever it has no grant, and stays one for a trial.

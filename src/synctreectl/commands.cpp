@@ -82,6 +82,11 @@ void print_clients(const CommandOptions& options) {
   print_result(options, create_client(options).send_request("clients"), format_clients);
 }
 
+void print_ports(const CommandOptions& options) {
+  const Json status = create_client(options).send_request("status");
+  print_result(options, status.value("ethernet_ports", Json::array()), format_ports);
+}
+
 void wait_until_locked(const CommandOptions& options) {
   const ControlClient client = create_client(options);
   poll_until_success(options.timeout_s, [&]() -> std::optional<std::string> {
@@ -106,7 +111,9 @@ void drain_clients(const CommandOptions& options) {
     if (status.at("draining") == false) {
       throw std::runtime_error("the drain was ended by `synctreectl undrain` or a restart");
     }
-    const std::uint32_t client_count = status.at("active_client_count");
+    std::uint32_t client_count = status.at("active_client_count");
+    for (const Json& port : status.value("ethernet_ports", Json::array()))
+      client_count += port.at("client_count").get<std::uint32_t>();
     if (client_count == 0) return std::nullopt;
     return fmt::format(
         "{} active client(s) have not moved to another parent. They are still served, and the "
@@ -114,7 +121,8 @@ void drain_clients(const CommandOptions& options) {
         client_count);
   };
   poll_until_success(options.timeout_s, find_failure, [&] {
-    return ". Active: " + format_active_clients(client.send_request("clients"));
+    const std::string addresses = format_active_clients(client.send_request("clients"));
+    return addresses.empty() ? ". See `synctreectl ports`" : ". Active: " + addresses;
   });
   print_confirmation(options, "Drained: no client is active.");
 }

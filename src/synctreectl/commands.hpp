@@ -20,6 +20,7 @@ struct CommandOptions {
 void print_status(const CommandOptions& options);
 void print_sources(const CommandOptions& options);
 void print_clients(const CommandOptions& options);
+void print_ports(const CommandOptions& options);
 /// Also waits for a daemon that is still starting.
 void wait_until_locked(const CommandOptions& options);
 /// Starts a drain and waits until no client is active.

@@ -28,6 +28,7 @@ void add_query_commands(CLI::App& app, CommandOptions& options) {
   app.add_subcommand("clients", "List the clients that hold grants")->callback([&] {
     print_clients(options);
   });
+  app.add_subcommand("ports", "List the G.8275.1 ports")->callback([&] { print_ports(options); });
   auto* wait = app.add_subcommand("wait-locked", "Wait until the clock is locked");
   add_timeout_option(*wait->callback([&] { wait_until_locked(options); }), options);
   app.add_subcommand("check-config", "Check a configuration file without a daemon")

@@ -69,6 +69,14 @@ std::string format_authentication(const Json& status) {
                      mode == "permissive" ? ", accepts unauthenticated messages" : "");
 }
 
+std::string format_port_summary(const Json& ports) {
+  const auto count_ports = [&](const char* key, bool value) {
+    return std::ranges::count_if(ports, [&](const Json& port) { return port.at(key) == value; });
+  };
+  return fmt::format("{}: {} serving, {} without a link", ports.size(),
+                     count_ports("serving", true), count_ports("link", false));
+}
+
 std::string format_survey_progress(const Json& source) {
   const Json ratio = source.value("survey_progress_ratio", Json());
   if (ratio == 1 && !source.value("cooling_allowance_ns", Json()).is_null()) return "capped";
@@ -105,6 +113,8 @@ std::string format_status(const Json& status) {
                                            format_member(status, "standby_client_count"),
                                            format_member(status, "max_clients"))});
   }
+  if (const Json ports = status.value("ethernet_ports", Json()); !ports.empty())
+    rows.push_back({"Ethernet ports", format_port_summary(ports)});
   if (const Json reference = status.value("local_reference", Json()); !reference.empty())
     rows.push_back({"Local reference", format_member(reference, "condition")});
   if (const Json state = status.value("frequency_reference", Json()); state.is_string())
@@ -156,6 +166,21 @@ std::string format_calibrations(const Json& sources) {
         format_member(source, "max_asymmetry_to_declare_ns"));
   }
   return text;
+}
+
+std::string format_ports(const Json& ports) {
+  std::vector<Row> rows{{"INTERFACE", "ROLE", "NUMBER", "LINK", "CLASS", "CLIENTS", "MALFORMED",
+                         "WRONG_DOMAIN", "RATE_LIMITED", "UNSTAMPED", "ACCURACY"}};
+  for (const Json& port : ports) {
+    Row& row = rows.emplace_back();
+    for (const char* key :
+         {"interface", "role", "port_number", "link", "clock_class", "client_count",
+          "malformed_count", "wrong_domain_count", "rate_limited_count", "missing_timestamp_count"})
+      row.push_back(format_member(port, key));
+    const Json& accuracy = port.at("clock_accuracy");
+    row.push_back(accuracy.is_null() ? "-" : fmt::format("{:#04x}", accuracy.get<int>()));
+  }
+  return format_table(rows);
 }
 
 std::string format_clients(const Json& clients) {

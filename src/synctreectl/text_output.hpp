@@ -14,5 +14,6 @@ namespace synctree {
 /// Returns the keys to add to each [[parent]] table.
 [[nodiscard]] std::string format_calibrations(const Json& sources);
 [[nodiscard]] std::string format_clients(const Json& clients);
+[[nodiscard]] std::string format_ports(const Json& ports);
 
 }  // namespace synctree

@@ -33,10 +33,13 @@ void fuzz_packet(std::span<const std::uint8_t> payload) {
   if (port.receive_message({make_endpoint(1), Channel::kEvent, payload}, message)) std::abort();
 
   const NodeConfig config;
-  const Bytes response =
-      answer_management_request(payload, {config}, [](const Subscription&) { return true; });
-  Message decoded_response;
-  if (!response.empty() && !decode_message(response, decoded_response)) std::abort();
+  ManagedNode node{config};
+  node.status.ethernet_ports = {{"a", EthernetRole::kServer, 2}, {"b", EthernetRole::kClient, 4}};
+  const SubscriptionAccess subscription{.try_update = [](const Subscription&) { return true; }};
+  for (const Datagram& response : answer_management_request(payload, node, subscription)) {
+    Message decoded_response;
+    if (!decode_message(response, decoded_response)) std::abort();
+  }
 }
 
 }  // namespace

@@ -18,9 +18,11 @@ cmake -S . -B "$build_directory" -G Ninja --log-level=WARNING \
   -DCMAKE_CXX_FLAGS="-O1 -g1 -D_GLIBCXX_ASSERTIONS -fsanitize=fuzzer-no-link"
 cmake --build "$build_directory" --target write_sample_packets "${names[@]/%/_fuzzer}"
 ((duration_s > 0)) || exit 0
-mkdir -p "$build_directory/corpus/packet"
+for name in packet frame; do
+  mkdir -p "$build_directory/corpus/$name"
+  "$build_directory/test-bin/write_sample_packets" "$build_directory/corpus/$name"
+done
 cp -r tests/fuzz/seeds/. "$build_directory/corpus"
-"$build_directory/test-bin/write_sample_packets" "$build_directory/corpus/packet"
 
 cd "$build_directory"
 declare -A process_ids

@@ -85,15 +85,13 @@ class Ptp4l:
         log = self.base_path.with_suffix(".log").read_text()
         return [int(offset) for offset in re.findall(r"master offset +(-?\d+)", log)]
 
-    def wait_for_offset(self, expected_ns=0):
-        """Waits for a new measurement within the phase budget of `expected_ns`."""
-        start_index = len(self.read_offsets_ns())
+    def wait_for_offset(self, start_index=None):
+        """Waits for a measurement within the phase budget; by default, for a new one."""
+        if start_index is None:
+            start_index = len(self.read_offsets_ns())
         wait_until(
-            lambda: any(
-                abs(offset_ns - expected_ns) < PHASE_BUDGET_NS
-                for offset_ns in self.read_offsets_ns()[start_index:]
-            ),
-            f"ptp4l measures an offset of {expected_ns} ns",
+            lambda: any(abs(ns) < PHASE_BUDGET_NS for ns in self.read_offsets_ns()[start_index:]),
+            f"{self.base_path.name} measures an offset within the phase budget",
         )
 
 

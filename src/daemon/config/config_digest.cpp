@@ -87,6 +87,13 @@ ConfigDigest compute_config_digest(const TomlTable& root, const NodeConfig& node
     entries["authentication.allow_mutable"] =
         fmt::to_string(authentication->association.allow_mutable);
   }
+  auto add_keys = [&, index = 0](const std::optional<AuthenticationConfig>& keys) mutable {
+    if (!keys) return;
+    entries[fmt::format("authentication.other_keys.{}", index++)] = fmt::format(
+        "{} {}", format_key_fingerprints(keys->association.keys), keys->association.allow_mutable);
+  };
+  for (const auto& entry : node.port.network_authentication) add_keys(entry.authentication);
+  for (const EthernetPortConfig& port : node.ethernet_ports) add_keys(port.authentication);
   static const std::vector<std::string> restart_keys = list_restart_keys();
   result.digest = hash_entries(entries, [](std::string_view /*path*/) { return true; });
   result.restart_digest = hash_entries(entries, [](std::string_view path) {

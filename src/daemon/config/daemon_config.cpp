@@ -7,9 +7,10 @@
 #include <set>
 
 #include "core/text_format.hpp"
+#include "daemon/config/address_values.hpp"
+#include "daemon/config/authentication_config.hpp"
 #include "daemon/config/default_identity.hpp"
 #include "daemon/config/ethernet_config.hpp"
-#include "daemon/config/sa_file.hpp"
 #include "daemon/control/unix_socket.hpp"
 #include "linux/udp/socket_address.hpp"
 #include "synctree/synctree.h"
@@ -30,33 +31,6 @@ constexpr double kHardwareTimestampErrorNs = 50;
 // The conversion of a kernel timestamp to the oscillator. Time spent in the network stack is not
 // timestamp error: it only adds delay, as a queue does.
 constexpr double kSoftwareTimestampErrorNs = 500;
-
-IpAddress to_address(const TomlValue& value) {
-  const std::string text = value.to_string();
-  const auto address = parse_address(text);
-  if (!address) {
-    value.throw_error(fmt::format("must be a numeric IPv4 or IPv6 address, got {:?}", text));
-  }
-  return *address;
-}
-
-IpNetwork to_network(const TomlValue& value) {
-  const std::string text = value.to_string();
-  const auto network = parse_network(text);
-  if (!network) {
-    value.throw_error(fmt::format("must be an IP address or a CIDR prefix, got {:?}", text));
-  }
-  IpAddress first_address = network->address;
-  for (std::size_t bit = network->prefix_length; bit < 8 * first_address.size(); ++bit) {
-    first_address[bit / 8] &= ~(0x80U >> bit % 8);
-  }
-  if (first_address != network->address) {
-    value.throw_error(
-        fmt::format("must have no host bits set, got {:?}, a prefix that starts at {}", text,
-                    format_address(first_address)));
-  }
-  return *network;
-}
 
 ClockIdentity to_identity(const TomlValue& value) {
   const std::string text = value.to_string();
@@ -511,33 +485,6 @@ std::optional<Endpoint> read_metrics(const TomlTable& root) {
                   table.get_value("port").to_integer<std::uint16_t>({.min = 1})};
 }
 
-std::optional<AuthenticationConfig> read_authentication(const TomlTable& root,
-                                                        const std::filesystem::path& config_path) {
-  if (!root.find_value("authentication")) return std::nullopt;
-  const TomlTable table = root.get_table("authentication");
-  const std::string path = read_path(table, "sa_file", "", config_path.parent_path());
-  if (path.empty()) table.throw_error("sa_file", "is required");
-  const auto spp = table.get_value("spp").to_integer<std::uint8_t>();
-  const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
-  reject_special_file(path);
-  const auto associations = parse_sa_file(read_input_file(path, kMaxFileSize), path);
-  check_sa_file_mode(path);
-  if (associations.empty()) {
-    throw InputError(path + ": the file has no [security_association] line");
-  }
-  const auto association = std::ranges::find(associations, spp, &SecurityAssociation::spp);
-  if (association == associations.end()) {
-    table.throw_error("spp", fmt::format("must name an association in {}, got {}", path, spp));
-  }
-  if (std::ranges::count(association->keys, key_id, &SecurityKey::key_id) == 0) {
-    table.throw_error("active_key_id",
-                      fmt::format("must name a key of spp {} in {}, got {}", spp, path, key_id));
-  }
-  return AuthenticationConfig{.association = *association,
-                              .active_key_id = key_id,
-                              .enforce = table.get_boolean("enforce", true)};
-}
-
 /// Returns `applies`. Throws if it is false and `key` is present.
 bool check_role(const TomlTable& root, std::string_view key, Role role, bool applies) {
   if (!applies && root.find_value(key)) {
@@ -562,7 +509,6 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   const auto identity = root.find_value("clock_identity");
   config.has_derived_identity = !identity;
   config.node.port.identity = identity ? to_identity(*identity) : derive_identity(config.runtime);
-  config.node.port.authentication = read_authentication(root, path);
   config.node.ethernet_ports = read_ethernet_ports(root);
 
   config.node.frequency_reference = read_frequency_reference(root, config);
@@ -588,12 +534,9 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   } else if (root.find_value("reference")) {
     read_local_reference(root, config);
   }
-  if (auto& authentication = config.node.port.authentication) {
-    authentication->peer_networks = config.node.server.allowed_networks;
-    for (const ParentConfig& parent : config.node.parents) {
-      if (!parent.ethernet) authentication->peer_networks.push_back({parent.endpoint.address});
-    }
-  }
+  const std::filesystem::path directory = std::filesystem::path(path).parent_path();
+  read_authentication(root, read_path(root.get_table("authentication"), "sa_file", "", directory),
+                      config.node);
   read_paths(root, path, config);
   read_output(root.get_table("output"), path, config);
   config.metrics_endpoint = read_metrics(root);

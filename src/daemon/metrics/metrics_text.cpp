@@ -106,6 +106,22 @@ constexpr auto kSourceMetrics = std::to_array<MetricDefinition>({
     {"source_route_changes_total", "/route_change_count", "Changes of the delay floor."},
 });
 
+constexpr auto kEthernetMetrics = std::to_array<MetricDefinition>({
+    {"ethernet_link", "/link", "1 while the G.8275.1 port has a link."},
+    {"ethernet_clock_class", "/clock_class", "Announced clockClass; absent while not serving."},
+    {"ethernet_clock_accuracy", "/clock_accuracy", "Announced clockAccuracy."},
+    {"ethernet_clients", "/client_count", "Clients that send delay requests."},
+    {"ethernet_received_frames_total", "/received_count", "Frames received."},
+    {"ethernet_sent_frames_total", "/sent_count", "Frames sent."},
+    {"ethernet_malformed_frames_total", "/malformed_count", "Malformed frames dropped."},
+    {"ethernet_wrong_domain_frames_total", "/wrong_domain_count", "Frames of other domains."},
+    {"ethernet_authentication_failures_total", "/authentication_failure_count",
+     "Frames that failed authentication."},
+    {"ethernet_rate_limited_requests_total", "/rate_limited_count", "Delay requests over a limit."},
+    {"ethernet_missing_timestamps_total", "/missing_timestamp_count",
+     "Event frames of a serving port without a timestamp."},
+});
+
 MetricFamily& add_family(std::vector<MetricFamily>& families, const std::string& name,
                          const char* help) {
   using prometheus::MetricType;
@@ -197,6 +213,14 @@ void add_source_families(std::vector<MetricFamily>& families, const Json& source
   }
 }
 
+void add_ethernet_families(std::vector<MetricFamily>& families, const Json& ports) {
+  for (const MetricDefinition& definition : kEthernetMetrics) {
+    auto& family = add_family(families, definition.name, definition.help);
+    for (const Json& port : ports)
+      add_json_sample(family, definition, port, make_labels(port, {"interface"}));
+  }
+}
+
 // One series has all members as labels, which keeps their exact values and a fleet's series few.
 void add_labels_sample(MetricFamily& family, const Json& object) {
   Labels labels;
@@ -232,6 +256,7 @@ std::string format_metrics(const Json& status) {
     add_node_families(families, status);
     add_system_clock_families(families, status.at("system_clock"));
     add_source_families(families, status.at("sources"));
+    add_ethernet_families(families, status.at("ethernet_ports"));
     add_limits_families(families, status.at("limits"));
     add_labels_sample(add_family(families, "config_info", "Digests of the running configuration."),
                       status.at("config"));

@@ -47,6 +47,7 @@ ManagementSocket::ManagementSocket(EventLoop& loop, const std::string& path, Pag
       file_(loop, SOCK_DGRAM, path, "management socket", [this] { bind_socket(); }),
       read_node_(std::move(read_node)),
       node_config_(read_node_().config),
+      responses_(loop, std::bind_front(&ManagementSocket::send_datagram, this)),
       notification_timer_(loop, [this] { poll_port_state(); }) {
   page_file.import_section(PageSection::kSubscribers, path + ".subscribers");
   subscribers_ = decode_subscribers(page_file.get_section(PageSection::kSubscribers));
@@ -62,7 +63,7 @@ ManagementSocket::ManagementSocket(EventLoop& loop, const std::string& path, Pag
 }
 
 ManagementSocket::~ManagementSocket() {
-  notify_subscribers({node_config_});  // A node without a status has no parent and does not serve.
+  notify_subscribers(make_stopped_node());
   loop_.unwatch_descriptor(socket_.get());
 }
 
@@ -101,13 +102,19 @@ bool ManagementSocket::answer_request(const FileDescriptor& receiver) {
   const std::string address(reinterpret_cast<const char*>(&source),
                             std::min<std::size_t>(source_size, sizeof source));
   // phc2sys stores the state of a response without acting on it, and then ignores its notification.
-  update_watchdog();
   const ManagedNode node = read_node_();
-  notify_subscribers(node);
-  const std::vector<std::uint8_t> response = answer_management_request(
-      std::span(request).first(size), node,
-      [&](const Subscription& subscription) { return update_subscription(address, subscription); });
-  if (!response.empty()) send_datagram(address, response);
+  update_subscribers(node);
+  SubscriptionAccess subscription{.try_update = [&](const Subscription& requested) {
+    return update_subscription(address, requested);
+  }};
+  if (const auto entry = subscribers_.find(address); entry != subscribers_.end()) {
+    const Subscriber& subscriber = entry->second;
+    subscription.current = {subscriber.identity,
+                            std::max(subscriber.expiry - read_monotonic_time(), 0ns),
+                            subscriber.events};
+  }
+  responses_.send_responses(
+      address, answer_management_request(std::span(request).first(size), node, subscription));
   return true;
 }
 
@@ -125,30 +132,49 @@ bool ManagementSocket::update_subscription(const std::string& address,
     Subscriber& subscriber = subscribers_[address];
     subscriber.identity = subscription.identity;
     subscriber.events = subscription.events;
-    subscriber.expiry = read_monotonic_time() + subscription.duration;
+    subscriber.expiry = subscription.duration == kUnlimitedDuration
+                            ? MonotonicTime::max()
+                            : read_monotonic_time() + subscription.duration;
   }
   page_file_.store_section(PageSection::kSubscribers, encode_subscribers(subscribers_));
   return true;
 }
 
 void ManagementSocket::poll_port_state() {
-  update_watchdog();
-  notify_subscribers(read_node_());
+  update_subscribers(read_node_());
   replace_full_socket();
   if (!subscribers_.empty()) return;
   notification_timer_.cancel();
   watchdog_.reset();
 }
 
+void ManagementSocket::update_subscribers(const ManagedNode& node) {
+  upstream_port_number_ = node.find_upstream_port();
+  port_count_ = node.get_port_count();
+  update_watchdog();
+  notify_subscribers(node);
+}
+
+ManagedNode ManagementSocket::make_stopped_node() const {
+  ManagedNode node{node_config_};  // A node without a status has no parent and does not serve.
+  for (std::uint16_t number = kUnicastPortNumber + 1; number <= port_count_; ++number)
+    node.status.ethernet_ports.push_back({.port_number = number});
+  return node;
+}
+
 void ManagementSocket::update_watchdog() {
   if (subscribers_.empty()) return;
+  const ManagedNode stopped_node = make_stopped_node();
   std::vector<SubscriberWatchdog::Notification> notifications;
   for (const auto& [address, subscriber] : subscribers_) {
     for (std::size_t index = 0; index < kEventDataSets.size(); ++index) {
       if (!subscriber.events[index]) continue;
+      const ManagementId data_set = kEventDataSets.at(index);
+      // phc2sys follows the upstream port.
+      const std::uint16_t port_number =
+          is_port_data_set(data_set) ? upstream_port_number_ : kUnicastPortNumber;
       notifications.emplace_back(
-          address,
-          encode_notification({node_config_}, kEventDataSets.at(index), subscriber.identity));
+          address, encode_notification(stopped_node, data_set, port_number, subscriber.identity));
     }
   }
   if (watchdog_ && watchdog_->set_notifications(notifications)) return;
@@ -167,9 +193,13 @@ void ManagementSocket::notify_subscribers(const ManagedNode& node) {
   for (auto& [address, subscriber] : subscribers_) {
     for (std::size_t index = 0; index < kEventDataSets.size(); ++index) {
       if (!subscriber.events[index]) continue;
-      auto payload = encode_notification(node, kEventDataSets.at(index), subscriber.identity);
-      if (payload != subscriber.notifications.at(index) && send_datagram(address, payload))
-        subscriber.notifications.at(index) = std::move(payload);
+      const ManagementId data_set = kEventDataSets.at(index);
+      const std::uint16_t port_count = is_port_data_set(data_set) ? node.get_port_count() : 1;
+      for (std::uint16_t number = 1; number <= port_count; ++number) {
+        Datagram payload = encode_notification(node, data_set, number, subscriber.identity);
+        Datagram& previous = subscriber.notifications[{data_set, number}];
+        if (payload != previous && send_datagram(address, payload)) previous = std::move(payload);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "clock/page/page_file.hpp"
+#include "daemon/output/response_queue.hpp"
 #include "daemon/output/subscriber_table.hpp"
 #include "daemon/output/subscriber_watchdog.hpp"
 #include "daemon/socket_file.hpp"
@@ -37,6 +38,8 @@ class ManagementSocket {
   bool answer_request(const FileDescriptor& receiver);
   [[nodiscard]] bool update_subscription(const std::string& address,
                                          const Subscription& subscription);
+  void update_subscribers(const ManagedNode& node);
+  [[nodiscard]] ManagedNode make_stopped_node() const;
   void update_watchdog();
   void notify_subscribers(const ManagedNode& node);
   /// `address` holds the bytes of a `sockaddr_un`. Returns whether the datagram was queued.
@@ -50,6 +53,9 @@ class ManagementSocket {
   FileDescriptor socket_;
   SubscriberTable subscribers_;
   std::optional<SubscriberWatchdog> watchdog_;
+  std::uint16_t upstream_port_number_ = kUnicastPortNumber;
+  std::uint16_t port_count_ = 1;
+  ResponseQueue responses_;
   Timer notification_timer_;
 };
 

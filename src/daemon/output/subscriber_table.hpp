@@ -15,8 +15,9 @@ struct Subscriber {
   PortIdentity identity;
   MonotonicTime expiry;
   EventFlags events;
-  /// The last notification of each event. Not stored, so that each process notifies at least once.
-  std::array<std::vector<std::uint8_t>, kEventDataSets.size()> notifications;
+  /// The last notification of each event and port number. Not stored, so that each process notifies
+  /// at least once.
+  std::map<std::pair<ManagementId, std::uint16_t>, Datagram> notifications;
 };
 
 /// The key holds the bytes of a `sockaddr_un`.

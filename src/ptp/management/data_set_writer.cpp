@@ -1,6 +1,7 @@
 #include "ptp/management/data_set_writer.hpp"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <cmath>
 
 #include "ptp/wire/layout.hpp"
@@ -20,12 +21,14 @@ double get_offset_ns(const ParentStatus* parent) {
   return parent != nullptr ? -parent->offset_ns.value_or(0) : 0;
 }
 
-GrandmasterData get_own_attributes(const NodeConfig& config, const NodeStatus& status) {
+GrandmasterData get_own_attributes(const ManagedNode& node) {
+  const NodeConfig& config = node.config;
+  const NodeStatus& status = node.status;
   GrandmasterData clock{.identity = config.port.identity, .priority2 = config.priority2};
   if (config.role == Role::kGrandmaster || status.find_active_parent() == nullptr) {
     clock.quality = status.grandmaster.quality;
   }
-  if (config.role == Role::kRadio) {
+  if (node.is_client_only()) {
     clock.quality.clock_class = kClassClientOnly;
     clock.priority2 = UINT8_MAX;
   }
@@ -37,13 +40,12 @@ void write_time_interval(ByteWriter& writer, double interval_ns) {
       std::ldexp(std::clamp(interval_ns, -kMaxTimeIntervalNs, kMaxTimeIntervalNs), 16)));
 }
 
-void write_default_data_set(ByteWriter& writer, const NodeConfig& config,
-                            const NodeStatus& status) {
-  writer.write(layout::pack_flags(/*twoStepFlag*/ true, config.role == Role::kRadio));
+void write_default_data_set(ByteWriter& writer, const ManagedNode& node) {
+  writer.write(layout::pack_flags(/*twoStepFlag*/ true, node.is_client_only()));
   writer.write<std::uint8_t>(0);
-  writer.write<std::uint16_t>(1);  // numberPorts
-  layout::write_clock_attributes(writer, get_own_attributes(config, status));
-  writer.write(config.port.domain);
+  writer.write(node.get_port_count());
+  layout::write_clock_attributes(writer, get_own_attributes(node));
+  writer.write(node.config.port.domain);
 }
 
 void write_current_data_set(ByteWriter& writer, const NodeStatus& status) {
@@ -53,15 +55,15 @@ void write_current_data_set(ByteWriter& writer, const NodeStatus& status) {
   write_time_interval(writer, parent != nullptr ? parent->round_trip_floor_ns.value_or(0) / 2 : 0);
 }
 
-void write_parent_data_set(ByteWriter& writer, const NodeConfig& config, const NodeStatus& status) {
+void write_parent_data_set(ByteWriter& writer, const ManagedNode& node) {
+  const NodeStatus& status = node.status;
   const ParentStatus* parent = status.find_active_parent();
   layout::write_port_identity(
-      writer, parent != nullptr ? parent->identity : PortIdentity{config.port.identity, 0});
+      writer, parent != nullptr ? parent->identity : PortIdentity{node.config.port.identity, 0});
   writer.write<std::uint16_t>(0);  // parentStats: the next two fields are not computed.
   writer.write(kUnknownVariance);
   writer.write(kUnknownPhaseChangeRate);
-  GrandmasterData grandmaster =
-      parent != nullptr ? status.grandmaster : get_own_attributes(config, status);
+  GrandmasterData grandmaster = parent != nullptr ? status.grandmaster : get_own_attributes(node);
   grandmaster.quality =
       status.grandmaster.quality;  // A radio's own class says nothing of its time.
   layout::write_clock_attributes(writer, grandmaster);
@@ -73,13 +75,24 @@ void write_time_properties(ByteWriter& writer, const TimeProperties& properties)
   writer.write(properties.time_source);
 }
 
-void write_port_data_set(ByteWriter& writer, const NodeConfig& config, PortState state) {
-  const auto log_interval = static_cast<std::int8_t>(std::floor(-std::log2(config.rate_hz)));
-  layout::write_port_identity(writer, {config.port.identity, 1});
-  writer.write(state);
+void write_grandmaster_settings(ByteWriter& writer, const ManagedNode& node) {
+  const ClockQuality quality = get_own_attributes(node).quality;
+  writer.write(quality.clock_class);
+  writer.write(quality.clock_accuracy);
+  writer.write(quality.offset_scaled_log_variance);
+  write_time_properties(writer, node.status.grandmaster.time_properties);
+}
+
+void write_port_data_set(ByteWriter& writer, const ManagedNode& node, std::uint16_t port_number) {
+  const bool is_unicast = port_number == kUnicastPortNumber;
+  const auto log_interval =
+      is_unicast ? static_cast<std::int8_t>(std::floor(-std::log2(node.config.rate_hz)))
+                 : kEthernetTimingLogInterval;
+  layout::write_port_identity(writer, {node.config.port.identity, port_number});
+  writer.write(node.get_port_state(port_number));
   writer.write(log_interval);      // logMinDelayReqInterval
   write_time_interval(writer, 0);  // meanLinkDelay, of the peer delay mechanism.
-  writer.write<std::int8_t>(0);    // logAnnounceInterval
+  writer.write(is_unicast ? std::int8_t{0} : kEthernetAnnounceLogInterval);
   writer.write(kAnnounceReceiptTimeout);
   writer.write(log_interval);  // logSyncInterval
   writer.write(kEndToEndMechanism);
@@ -97,74 +110,84 @@ void write_time_status(ByteWriter& writer, const NodeConfig& config, const NodeS
   writer.write(parent != nullptr ? status.grandmaster.identity : config.port.identity);
 }
 
-void write_port_properties(ByteWriter& writer, const ManagedNode& node) {
-  layout::write_port_identity(writer, {node.config.port.identity, 1});
-  writer.write(node.get_port_state());
+void write_port_properties(ByteWriter& writer, const ManagedNode& node, std::uint16_t port_number) {
+  const EthernetPortStatus* const port = node.find_ethernet_port(port_number);
+  const std::string& name = port != nullptr ? port->interface_name : node.interface_name;
+  layout::write_port_identity(writer, {node.config.port.identity, port_number});
+  writer.write(node.get_port_state(port_number));
   writer.write(layout::pack_flags(/*hardware timestamps*/ node.phc_index.has_value()));
-  writer.write(static_cast<std::uint8_t>(node.interface_name.size()));
-  for (const char character : node.interface_name)
-    writer.write(static_cast<std::uint8_t>(character));
+  writer.write(static_cast<std::uint8_t>(name.size()));
+  for (const char character : name) writer.write(static_cast<std::uint8_t>(character));
 }
 
-void write_port_hardware_clock(ByteWriter& writer, const ManagedNode& node) {
-  layout::write_port_identity(writer, {node.config.port.identity, 1});
+/// Only an Ethernet port counts its messages by type.
+bool write_port_statistics(ByteWriter& writer, const ManagedNode& node, std::uint16_t port_number) {
+  const EthernetPortStatus* const port = node.find_ethernet_port(port_number);
+  if (port == nullptr) return false;
+  layout::write_port_identity(writer, {node.config.port.identity, port_number});
+  for (const MessageTypeCounts& counts : {port->received_counts, port->sent_counts}) {
+    // linuxptp defines these fields as little-endian.
+    for (const std::uint64_t count : counts) writer.write(boost::endian::endian_reverse(count));
+  }
+  return true;
+}
+
+void write_port_hardware_clock(ByteWriter& writer, const ManagedNode& node,
+                               std::uint16_t port_number) {
+  layout::write_port_identity(writer, {node.config.port.identity, port_number});
   writer.write<std::int32_t>(node.phc_index.value_or(-1));
   writer.write<std::uint16_t>(0);  // No flag: it is not a virtual clock.
 }
 
 }  // namespace
 
-PortState ManagedNode::get_port_state() const {
-  if (config.role == Role::kGrandmaster) {
-    return status.serving ? PortState::kServer : PortState::kListening;
-  }
-  // phc2sys reads `kClient` as a statement that the port's PHC is synchronized.
-  if (status.clock.state == ClockState::kLocked && (!phc_index || is_phc_steered))
-    return PortState::kClient;
-  return status.find_active_parent() != nullptr ? PortState::kUncalibrated : PortState::kListening;
-}
-
-bool write_data_set(ByteWriter& writer, ManagementId management_id, const ManagedNode& node) {
+bool write_data_set(ByteWriter& writer, ManagementId management_id, const ManagedNode& node,
+                    std::uint16_t port_number) {
   const NodeConfig& config = node.config;
   const NodeStatus& status = node.status;
   switch (management_id) {
     case ManagementId::kNull:
       return true;
     case ManagementId::kDefaultDataSet:
-      write_default_data_set(writer, config, status);
+      write_default_data_set(writer, node);
       return true;
     case ManagementId::kCurrentDataSet:
       write_current_data_set(writer, status);
       return true;
     case ManagementId::kParentDataSet:
-      write_parent_data_set(writer, config, status);
+      write_parent_data_set(writer, node);
       return true;
     case ManagementId::kTimePropertiesDataSet:
       write_time_properties(writer, status.grandmaster.time_properties);
       return true;
     case ManagementId::kPortDataSet:
-      write_port_data_set(writer, config, node.get_port_state());
+      write_port_data_set(writer, node, port_number);
       return true;
     case ManagementId::kPriority1:
-      writer.write(get_own_attributes(config, status).priority1);
+      writer.write(get_own_attributes(node).priority1);
       return true;
     case ManagementId::kPriority2:
-      writer.write(get_own_attributes(config, status).priority2);
+      writer.write(get_own_attributes(node).priority2);
       return true;
     case ManagementId::kDomain:
       writer.write(config.port.domain);
       return true;
     case ManagementId::kClientOnly:
-      writer.write(layout::pack_flags(config.role == Role::kRadio));
+      writer.write(layout::pack_flags(node.is_client_only()));
       return true;
     case ManagementId::kTimeStatus:
       write_time_status(writer, config, status);
       return true;
+    case ManagementId::kGrandmasterSettings:
+      write_grandmaster_settings(writer, node);
+      return true;
+    case ManagementId::kPortStatistics:
+      return write_port_statistics(writer, node, port_number);
     case ManagementId::kPortProperties:
-      write_port_properties(writer, node);
+      write_port_properties(writer, node, port_number);
       return true;
     case ManagementId::kPortHardwareClock:
-      write_port_hardware_clock(writer, node);
+      write_port_hardware_clock(writer, node, port_number);
       return true;
     case ManagementId::kSubscribeEvents:
       break;

@@ -2,11 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
-#include <string>
 
-#include "node/node_config.hpp"
-#include "node/node_status.hpp"
+#include "ptp/management/managed_node.hpp"
 #include "ptp/wire/byte_stream.hpp"
 
 namespace synctree {
@@ -23,27 +20,24 @@ enum class ManagementId : std::uint16_t {
   kDomain = 0x2007,
   kClientOnly = 0x2008,
   kTimeStatus = 0xC000,  ///< linuxptp's TIME_STATUS_NP, which most monitoring scripts read.
+  kGrandmasterSettings = 0xC001,
+  kPortStatistics = 0xC005,
   // linuxptp's extensions that `phc2sys -a` needs.
   kSubscribeEvents = 0xC003,
   kPortProperties = 0xC004,
   kPortHardwareClock = 0xC009,
 };
 
-enum class PortState : std::uint8_t { kListening = 4, kServer = 6, kUncalibrated = 8, kClient = 9 };
-
-struct ManagedNode {
-  const NodeConfig& config;
-  NodeStatus status;
-  std::string interface_name;
-  std::optional<int> phc_index;  ///< Absent with software timestamps.
-  bool is_phc_steered = false;
-
-  /// A relay is a client and a server on one port; this is the state of its client side.
-  [[nodiscard]] PortState get_port_state() const;
-};
+/// Returns whether each port has a data set of its own.
+[[nodiscard]] constexpr bool is_port_data_set(ManagementId management_id) {
+  return management_id == ManagementId::kPortDataSet ||
+         management_id == ManagementId::kPortProperties ||
+         management_id == ManagementId::kPortStatistics ||
+         management_id == ManagementId::kPortHardwareClock;
+}
 
 /// Writes the dataField for `management_id`. Returns false if that is not supported.
 [[nodiscard]] bool write_data_set(ByteWriter& writer, ManagementId management_id,
-                                  const ManagedNode& node);
+                                  const ManagedNode& node, std::uint16_t port_number);
 
 }  // namespace synctree

@@ -25,16 +25,24 @@ struct Subscription {
   EventFlags events;
 };
 
-/// Returns whether the subscription is accepted.
-using SubscriptionHandler = std::function<bool(const Subscription&)>;
+/// A subscription with the longest duration does not expire.
+inline constexpr Duration kUnlimitedDuration = std::chrono::seconds{UINT16_MAX};
 
-/// Returns the response. It is empty if the request is malformed, is not a management request, or
-/// is for another domain or port.
-[[nodiscard]] std::vector<std::uint8_t> answer_management_request(
+/// The subscription of a request's sender.
+struct SubscriptionAccess {
+  Subscription current;  ///< With its remaining duration.
+  /// Returns whether the new subscription is accepted.
+  std::function<bool(const Subscription&)> try_update;
+};
+
+using Datagram = std::vector<std::uint8_t>;
+
+/// Returns the response of the clock, or of each addressed port. There is none if the request is
+/// malformed, is not a management request, or is for another clock or for the domain of no port.
+[[nodiscard]] std::vector<Datagram> answer_management_request(
     std::span<const std::uint8_t> payload, const ManagedNode& node,
-    const SubscriptionHandler& handle_subscription);
-[[nodiscard]] std::vector<std::uint8_t> encode_notification(const ManagedNode& node,
-                                                            ManagementId management_id,
-                                                            PortIdentity subscriber);
+    const SubscriptionAccess& subscription);
+[[nodiscard]] Datagram encode_notification(const ManagedNode& node, ManagementId management_id,
+                                           std::uint16_t port_number, PortIdentity subscriber);
 
 }  // namespace synctree

@@ -15,7 +15,7 @@ Endpoint make_endpoint(const MacAddress& address) {
 }  // namespace
 
 FramePort::FramePort(std::uint16_t port_number, FrameSink& sink, std::uint64_t random_seed)
-    : sink_(sink), port_number_(port_number), message_port_({}, *this, random_seed) {}
+    : sink_(sink), port_number_(port_number), message_port_(*this, random_seed) {}
 
 void FramePort::reconfigure(std::size_t port_index, const EthernetPortConfig& config,
                             const PortConfig& node_port) {

@@ -1,6 +1,8 @@
 #include "ptp/wire/message_port.hpp"
 
 #include <algorithm>
+#include <random>
+#include <utility>
 
 #include "ptp/wire/codec.hpp"
 #include "ptp/wire/layout.hpp"
@@ -42,14 +44,73 @@ void pad_event_message(ByteWriter& writer, EventFormat format, std::size_t signa
 
 }  // namespace
 
+/// Its replay state is its own, so the holder of one key cannot disturb the peers of another.
+struct MessagePort::NetworkPort {
+  NetworkAuthentication peers;
+  std::unique_ptr<MessagePort> port;
+};
+
+const std::optional<AuthenticationConfig>& PortConfig::select_authentication(
+    const IpAddress& peer) const {
+  for (const NetworkAuthentication& entry : network_authentication) {
+    if (entry.has_peer(peer)) return entry.authentication;
+  }
+  return authentication;
+}
+
+MessagePort::MessagePort(PacketSink& sink, std::uint64_t random_seed)
+    : sink_(sink),
+      replay_guard_(std::make_unique<ReplayGuard>(random_seed)),
+      random_seed_(random_seed) {}
+
 MessagePort::MessagePort(const PortConfig& config, PacketSink& sink, std::uint64_t random_seed)
-    : sink_(sink), replay_guard_(std::make_unique<ReplayGuard>(random_seed)) {
+    : MessagePort(sink, random_seed) {
   reconfigure(config);
 }
 
 MessagePort::~MessagePort() = default;
 
 void MessagePort::reconfigure(const PortConfig& config) {
+  apply_own_config(config);
+  configure_network_ports(config);
+}
+
+void MessagePort::configure_network_ports(const PortConfig& config) {
+  std::vector<NetworkPort> previous_ports = std::exchange(network_ports_, {});
+  PortConfig network_config = config;
+  for (const NetworkAuthentication& entry : config.network_authentication) {
+    const auto previous = std::ranges::find_if(previous_ports, [&](const NetworkPort& candidate) {
+      return candidate.port && candidate.peers.networks == entry.networks;
+    });
+    auto& port = network_ports_.emplace_back(NetworkPort{entry}).port;
+    if (previous != previous_ports.end()) {
+      port = std::move(previous->port);
+    } else {
+      random_seed_ = std::mt19937_64{random_seed_}();
+      port = std::make_unique<MessagePort>(sink_, random_seed_);
+    }
+    network_config.authentication = entry.authentication;
+    port->apply_own_config(network_config);
+  }
+  for (const NetworkPort& removed : previous_ports) {
+    if (removed.port) counters_ += removed.port->counters_;
+  }
+}
+
+MessagePort& MessagePort::select_port(const Endpoint& peer) {
+  for (const NetworkPort& entry : network_ports_) {
+    if (entry.peers.has_peer(peer.address)) return *entry.port;
+  }
+  return *this;
+}
+
+PortCounters MessagePort::get_counters() const {
+  PortCounters counters = counters_;
+  for (const NetworkPort& entry : network_ports_) counters += entry.port->counters_;
+  return counters;
+}
+
+void MessagePort::apply_own_config(const PortConfig& config) {
   signer_ =
       config.authentication ? std::make_unique<MessageSigner>(*config.authentication) : nullptr;
   if (config.authentication) {
@@ -66,6 +127,10 @@ void MessagePort::reconfigure(const PortConfig& config) {
 }
 
 bool MessagePort::receive_message(const IncomingPacket& packet, Message& message) {
+  return select_port(packet.source).receive_own_message(packet, message);
+}
+
+bool MessagePort::receive_own_message(const IncomingPacket& packet, Message& message) {
   ++counters_.received_count;
   if (!decode_message(packet.payload, message) ||
       (get_channel(message.type) == Channel::kEvent && packet.channel != Channel::kEvent)) {
@@ -81,6 +146,11 @@ bool MessagePort::receive_message(const IncomingPacket& packet, Message& message
 
 void MessagePort::send_message(const Endpoint& destination, const Message& message,
                                TimestampToken token, std::uint16_t event_port) {
+  select_port(destination).send_own_message(destination, message, token, event_port);
+}
+
+void MessagePort::send_own_message(const Endpoint& destination, const Message& message,
+                                   TimestampToken token, std::uint16_t event_port) {
   Endpoint receiver = destination;
   if (event_port != 0) receiver.event_port = event_port;
   const bool is_fixed_size = message.event_format == EventFormat::kFixedSize;
@@ -117,6 +187,14 @@ void MessagePort::send_reply(const Endpoint& destination, ReplyTemplate& encoded
                              std::uint16_t event_port) {
   const std::span bytes(encoded.bytes);
   set_reply(bytes, sequence_id, reply, encoded.has_version_2);
+  if (MessagePort& port = select_port(destination); &port != this) {
+    // The template has the layout of this port's signature.
+    Message message;
+    if (!decode_message(bytes, message)) return;
+    message.has_version_2 = encoded.has_version_2;
+    message.freshness.reset();
+    return port.send_own_message(destination, message, token, event_port);
+  }
   if (signer_) {
     set_freshness(bytes.subspan(encoded.freshness_offset), replay_guard_->make_tlv(destination));
     ByteWriter writer(bytes);
@@ -134,6 +212,11 @@ void MessagePort::prefetch_peers(std::span<const Endpoint> sources) const {
 }
 
 void MessagePort::expire_peers(MonotonicTime now) {
+  expire_own_peers(now);
+  for (const NetworkPort& entry : network_ports_) entry.port->expire_own_peers(now);
+}
+
+void MessagePort::expire_own_peers(MonotonicTime now) {
   if (signer_) replay_guard_->evict_idle_entries(now);
   if (std::exchange(has_new_duplicate_, false)) duplicate_expiry_ = now + kDuplicateTimeout;
   if (now >= duplicate_expiry_) counters_.duplicate_identity_source.reset();

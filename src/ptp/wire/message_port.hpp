@@ -28,6 +28,11 @@ struct PortConfig {
   bool is_multicast = false;  ///< Clears the unicastFlag of sent messages.
   /// Supplies the report in each Delay_Req to a synctree server. It must outlive the port.
   ReportOutbox* report_outbox = nullptr;
+  /// The first entry that has a peer replaces `authentication` for it.
+  std::vector<NetworkAuthentication> network_authentication;
+
+  [[nodiscard]] const std::optional<AuthenticationConfig>& select_authentication(
+      const IpAddress& peer) const;
 };
 
 struct PortCounters {
@@ -58,6 +63,8 @@ class MessagePort {
  public:
   /// With authentication, `random_seed` must differ between starts.
   MessagePort(const PortConfig& config, PacketSink& sink, std::uint64_t random_seed = 0);
+  /// Call `reconfigure` before any other method.
+  MessagePort(PacketSink& sink, std::uint64_t random_seed);
   ~MessagePort();
 
   /// Keeps the replay state, so a change of keys loses no message.
@@ -88,9 +95,19 @@ class MessagePort {
 
   [[nodiscard]] PortIdentity get_identity() const { return {identity_, port_number_}; }
   [[nodiscard]] bool has_keys() const { return signer_ != nullptr; }
-  [[nodiscard]] const PortCounters& get_counters() const { return counters_; }
+  [[nodiscard]] PortCounters get_counters() const;
 
  private:
+  struct NetworkPort;
+
+  void configure_network_ports(const PortConfig& config);
+  /// Returns the port that has the keys and the replay state of `peer`.
+  [[nodiscard]] MessagePort& select_port(const Endpoint& peer);
+  bool receive_own_message(const IncomingPacket& packet, Message& message);
+  void send_own_message(const Endpoint& destination, const Message& message, TimestampToken token,
+                        std::uint16_t event_port);
+  void apply_own_config(const PortConfig& config);
+  void expire_own_peers(MonotonicTime now);
   bool authenticate_message(const IncomingPacket& packet, Message& message);
   void transmit_message(const Endpoint& destination, const Message& message, TimestampToken token);
 
@@ -109,6 +126,8 @@ class MessagePort {
   PortCounters counters_;
   std::unique_ptr<ReplayGuard> replay_guard_;
   std::vector<IpNetwork> peer_networks_;
+  std::vector<NetworkPort> network_ports_;
+  std::uint64_t random_seed_;
 };
 
 }  // namespace synctree

@@ -2,9 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
-#include "core/packet.hpp"
+#include "ptp/wire/network_match.hpp"
 
 namespace synctree {
 
@@ -42,6 +43,17 @@ struct AuthenticationConfig {
   bool enforce = true;
 
   friend bool operator==(const AuthenticationConfig&, const AuthenticationConfig&) = default;
+};
+
+/// Replaces the authentication of a port for some of its peers.
+struct NetworkAuthentication {
+  std::vector<IpNetwork> networks;
+  std::vector<IpNetwork> excluded_networks;
+  std::optional<AuthenticationConfig> authentication;  ///< Empty: messages are unsigned.
+
+  [[nodiscard]] bool has_peer(const IpAddress& address) const {
+    return contains_address(networks, address) && !contains_address(excluded_networks, address);
+  }
 };
 
 }  // namespace synctree
