@@ -16,6 +16,7 @@
 #include "daemon/metrics/status_json.hpp"
 #include "daemon/metrics/steered_status.hpp"
 #include "daemon/output/system_clock_status.hpp"
+#include "daemon/recall_request.hpp"
 #include "daemon/service_manager.hpp"
 #include "linux/posix_clock.hpp"
 
@@ -201,6 +202,9 @@ Json Daemon::execute_command(const std::string& command, const Json& request) {
   if (command == "clock-offset") return get_leased_reference().measure_clock_offset().count();
   if (command == "drain" || command == "undrain") {
     set_draining(command == "drain");
+  } else if (command == "recall") {
+    if (!lost_grant_canceller_) throw ControlError("a radio has no unicast clients to recall");
+    lost_grant_canceller_->recall_clients(read_recalled_clients(request, config_.node.server));
   } else if (command == "renew-reference") {
     renew_reference(request);
   } else if (command == "frequency-report") {

@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kMinUpdateInterval = 1s;
 // Keeps the cost of listing the clients a constant share of a core.
 constexpr Duration kUpdateIntervalPerClient = 1ms;
+constexpr Duration kForeignGrantDuration = 3600s;  // The default of ptp4l.
+constexpr std::size_t kMaxLostClientCount = 100'000;
 constexpr std::size_t kMaxFileSize = 64 << 20;
 
 /// Each line has the address, event port, local address and interface of a client.
@@ -70,6 +72,16 @@ LostGrantCanceller::LostGrantCanceller(EventLoop& loop, NodeRuntime& runtime, st
   timer_.set_period(kMinUpdateInterval);
 }
 
+void LostGrantCanceller::recall_clients(const std::vector<ClientContact>& clients) {
+  if (lost_clients_.size() + clients.size() > kMaxLostClientCount)
+    throw std::runtime_error(
+        fmt::format("at most {} clients can be recalled", kMaxLostClientCount));
+  lost_clients_.insert(lost_clients_.end(), clients.begin(), clients.end());
+  lost_grant_expiry_ = read_monotonic_time() + kForeignGrantDuration;
+  next_cancel_time_ = {};
+  cancel_interval_ = kMinUpdateInterval;
+}
+
 void LostGrantCanceller::update_clients() {
   const MonotonicTime now = read_monotonic_time();
   const NodeStatus status = runtime_.get_status();
@@ -79,13 +91,20 @@ void LostGrantCanceller::update_clients() {
 
   std::vector<ClientContact> clients = runtime_.list_contacts();
   std::ranges::sort(clients);
+  std::ranges::sort(lost_clients_);
+  lost_clients_.erase(std::ranges::unique(lost_clients_).begin(), lost_clients_.end());
   // Another client on the same port has replaced a lost one.
   const auto get_key = [](const ClientContact& client) {
-    return std::tie(client.address, client.event_port, client.local_address);
+    return std::tie(client.address, client.event_port);
   };
-  std::erase_if(lost_clients_, [&](const ClientContact& client) {
+  std::erase_if(lost_clients_, [&](const ClientContact& lost) {
+    const auto has_local_address = [&](const ClientContact& client) {
+      return client.local_address == lost.local_address || client.local_address == IpAddress{} ||
+             lost.local_address == IpAddress{};
+    };
     return now >= lost_grant_expiry_ ||
-           std::ranges::binary_search(clients, get_key(client), {}, get_key);
+           std::ranges::any_of(std::ranges::equal_range(clients, get_key(lost), {}, get_key),
+                               has_local_address);
   });
   if (!lost_clients_.empty() && status.serving && now >= next_cancel_time_) {
     runtime_.cancel_lost_grants(lost_clients_);

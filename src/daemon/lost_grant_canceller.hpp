@@ -16,6 +16,9 @@ class LostGrantCanceller {
  public:
   LostGrantCanceller(EventLoop& loop, NodeRuntime& runtime, std::string path);
 
+  /// Adds the clients of another server that had this node's address.
+  void recall_clients(const std::vector<ClientContact>& clients);
+
  private:
   void update_clients();
   void save_clients(std::vector<ClientContact> clients);

@@ -15,6 +15,8 @@
 #include "feeder/feeder.hpp"
 #include "feeder/gpsd_parser.hpp"
 #include "feeder/ts2phc_parser.hpp"
+#include "synctreectl/oran_sync.hpp"
+#include "synctreectl/ptp4l_import.hpp"
 #include "synctreectl/text_output.hpp"
 
 namespace synctree {
@@ -87,6 +89,10 @@ void print_ports(const CommandOptions& options) {
   print_result(options, status.value("ethernet_ports", Json::array()), format_ports);
 }
 
+void print_oran_sync(const CommandOptions& options) {
+  fmt::print("{}\n", encode_oran_sync(create_client(options).send_request("status")).dump(2));
+}
+
 void wait_until_locked(const CommandOptions& options) {
   const ControlClient client = create_client(options);
   poll_until_success(options.timeout_s, [&]() -> std::optional<std::string> {
@@ -149,6 +155,28 @@ void print_config_digest(const CommandOptions& options) {
 void print_calibrations(const CommandOptions& options) {
   print_result(options, create_client(options).send_request("status").at("sources"),
                format_calibrations);
+}
+
+void print_imported_config(const std::string& path, const std::vector<std::string>& interface_names,
+                           const std::string& clients_path) {
+  Ptp4lConfig source(path, interface_names);
+  fmt::print("{}",
+             import_ptp4l_config(source, clients_path.empty() ? std::vector<ListedClient>{}
+                                                              : load_client_list(clients_path)));
+}
+
+void recall_clients(const CommandOptions& options, const std::string& clients_path) {
+  constexpr std::size_t kClientsPerRequest = 64;  // Within the daemon's limit on a request's size.
+  const std::vector<ListedClient> clients = load_client_list(clients_path);
+  if (clients.empty()) throw InputError(clients_path + ": the file lists no client");
+  const ControlClient control = create_client(options);
+  Json batch = Json::array();
+  for (const ListedClient& client : clients) {
+    batch.push_back({client.address, client.server_address, client.interface_name});
+    if (batch.size() == kClientsPerRequest || &client == &clients.back())
+      control.send_request("recall", {{"clients", std::exchange(batch, Json::array())}});
+  }
+  print_confirmation(options, fmt::format("Recalling {} client(s).", clients.size()));
 }
 
 void feed_reference(const CommandOptions& options, const std::string& program,

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/control/reference_client.hpp"
@@ -21,6 +22,7 @@ void print_status(const CommandOptions& options);
 void print_sources(const CommandOptions& options);
 void print_clients(const CommandOptions& options);
 void print_ports(const CommandOptions& options);
+void print_oran_sync(const CommandOptions& options);
 /// Also waits for a daemon that is still starting.
 void wait_until_locked(const CommandOptions& options);
 /// Starts a drain and waits until no client is active.
@@ -28,6 +30,10 @@ void drain_clients(const CommandOptions& options);
 void check_config(const CommandOptions& options);
 void print_config_digest(const CommandOptions& options);
 void print_calibrations(const CommandOptions& options);
+/// `clients_path` is empty or names a client list.
+void print_imported_config(const std::string& path, const std::vector<std::string>& interface_names,
+                           const std::string& clients_path);
+void recall_clients(const CommandOptions& options, const std::string& clients_path);
 /// `program` is "ts2phc" or "gpsd".
 void feed_reference(const CommandOptions& options, const std::string& program,
                     const LeaseRequest& utc_data);

@@ -29,6 +29,8 @@ void add_query_commands(CLI::App& app, CommandOptions& options) {
     print_clients(options);
   });
   app.add_subcommand("ports", "List the G.8275.1 ports")->callback([&] { print_ports(options); });
+  app.add_subcommand("o-ran-sync", "Print the status as JSON of the YANG model o-ran-sync")
+      ->callback([&] { print_oran_sync(options); });
   auto* wait = app.add_subcommand("wait-locked", "Wait until the clock is locked");
   add_timeout_option(*wait->callback([&] { wait_until_locked(options); }), options);
   app.add_subcommand("check-config", "Check a configuration file without a daemon")
@@ -54,6 +56,28 @@ void add_control_commands(CLI::App& app, CommandOptions& options) {
   app.add_subcommand("undrain", "End a drain, so that clients may choose this node again")
       ->callback([&] { send_command(options, "undrain", "Accepting clients."); });
 }
+
+struct MigrationArguments {
+  std::string config_path;
+  std::string clients_path;
+  std::vector<std::string> interface_names;
+};
+
+void add_migration_commands(CLI::App& app, CommandOptions& options, MigrationArguments& arguments) {
+  auto* import =
+      app.add_subcommand("import-ptp4l", "Print a ptp4l configuration as synctreed.toml");
+  import->add_option("file", arguments.config_path, "The configuration of ptp4l")->required();
+  import->add_option("-i,--interface", arguments.interface_names, "A port on ptp4l's command line")
+      ->allow_extra_args(false);
+  import->add_option("--clients", arguments.clients_path, "A list of the clients to allow");
+  import->callback([&] {
+    print_imported_config(arguments.config_path, arguments.interface_names, arguments.clients_path);
+});
+app.add_subcommand("recall", "Make the clients of a replaced server request their grants again")
+    ->callback([&] { recall_clients(options, arguments.clients_path); })
+    ->add_option("file", arguments.clients_path, "The list of clients")
+    ->required();
+}  // namespace
 
 void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest& request) {
   auto* reference = app.add_subcommand("reference", "Report the health of the reference");
@@ -123,6 +147,7 @@ int main(int argument_count, char** arguments) {
   synctree::CommandOptions options;
   synctree::LeaseRequest lease_request;
   synctree::Synce4lOptions synce4l;
+  synctree::MigrationArguments migration_arguments;
   CLI::App app("Inspects and controls a running synctreed.", "synctreectl");
   app.fallthrough();
   app.set_version_flag("--version", "synctreectl " SYNCTREE_VERSION);
@@ -133,6 +158,7 @@ int main(int argument_count, char** arguments) {
   app.add_flag("--json", options.json, "Print JSON");
   synctree::add_query_commands(app, options);
   synctree::add_control_commands(app, options);
+  synctree::add_migration_commands(app, options, migration_arguments);
   synctree::add_reference_commands(app, options, lease_request);
   synctree::add_frequency_commands(app, options, synce4l);
   synctree::require_command(app);

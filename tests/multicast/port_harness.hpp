@@ -76,8 +76,8 @@ class PortHarness : public FrameSink {
 
   /// Returns the frames of `type`, and discards all.
   std::vector<SentFrame> take_frames(MessageType type) {
-    std::erase_if(frames,
-                  [type](const SentFrame& frame) { return !has_message_type(frame.payload, type); });
+    std::erase_if(
+        frames, [type](const SentFrame& frame) { return !has_message_type(frame.payload, type); });
     return std::exchange(frames, {});
   }
   [[nodiscard]] EthernetPortStatus get_status() const { return ports.list_statuses().front(); }
