@@ -22,7 +22,7 @@ constexpr auto kNotes = std::to_array<Note>({
      "the class and the accuracy follow the node's state and bound"},
     {"logAnnounce logSync logMinDelayReq announceReceipt syncReceipt logQuery operLog",
      "G.8275.1 fixes the rates, and unicast ones are negotiated; see rate_hz"},
-    {"priority1 priority2 dataset_comparison BMCA G.8275.defaultDS maxStepsRemoved gmCapable "
+    {"priority1 priority2 dataset_comparison BMCA G.8275. maxStepsRemoved gmCapable "
      "clock_type",
      "parents are selected by bound, class and local_priority"},
     {"logging_level verbose use_syslog summary_interval message_tag",
@@ -36,6 +36,8 @@ constexpr auto kNotes = std::to_array<Note>({
      "peer delay and IEEE 802.1AS are not supported"},
     {"tx_timestamp_timeout fault_", "a lost timestamp or link puts no port into a fault state"},
     {"utc_offset kernel_leap leapfile", "the leap table gives the UTC offset"},
+    {"unicast_req_duration", "see grant_duration_s"},
+    {"unicast_ L2", "an Ethernet port sends only multicast"},
     {"boundary_clock_jbod", "all ports must share one PHC"},
 });
 

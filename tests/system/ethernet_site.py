@@ -22,17 +22,20 @@ def find_profile_path():
 class EthernetSite:
     """Link N joins the interfaces portN, for synctreed, and peerN."""
 
-    def __init__(self, network):
+    def __init__(self, network, prefix=None):
         self.network = network
-        self.prefix = network.create_loopback_namespace()
+        self.prefix = prefix or network.create_loopback_namespace()
 
     def run_ip(self, *commands):
         run_command(*self.prefix, "ip", "-batch", "-", input="\n".join(commands) + "\n")
 
-    def add_link(self, index):
+    def connect_interfaces(self, name, peer_name):
         self.run_ip(
-            f"link add port{index} up type veth peer name peer{index}", f"link set peer{index} up"
+            f"link add {name} up type veth peer name {peer_name}", f"link set {peer_name} up"
         )
+
+    def add_link(self, index):
+        self.connect_interfaces(f"port{index}", f"peer{index}")
 
     def add_ports(self, daemon, port_count=1, **settings):
         """Creates `port_count` more links, with a serving port of `daemon` on each."""

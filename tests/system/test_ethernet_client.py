@@ -40,12 +40,6 @@ def start_vendor_grandmaster(site, number, *interfaces, settings=""):
     return start_vendor_clock(site, number, *interfaces, settings=settings)
 
 
-def add_cable(site, first_name, second_name):
-    site.run_ip(
-        f"link add {first_name} up type veth peer name {second_name}", f"link set {second_name} up"
-    )
-
-
 def wait_for_grandmaster(daemon, number):
     daemon.wait_for_status(state="locked", grandmaster=f"020000.fffe.0000{number:02x}")
     daemon.run_ctl("wait-locked")
@@ -82,7 +76,7 @@ def test_relay_below_a_boundary_clock_serves_unicast_and_follows_its_health(netw
     relay = network.add_daemon("relay", "relay")
     radio = network.add_daemon("radio", "radio", [relay])
     site.add_ports(relay, role="client", third_party=BOUNDARY_CLOCK_LIMITS)
-    add_cable(site, "core0", "core1")
+    site.connect_interfaces("core0", "core1")
     vendor_grandmaster = start_vendor_grandmaster(site, 1, "core0")
     start_vendor_clock(site, 2, "core1", "peer0")
     for daemon in (relay, radio):
@@ -119,7 +113,7 @@ def test_port_takes_the_best_of_two_servers_on_its_link(site, client):
     site.run_ip("link add switch up type bridge", "link set peer0 master switch")
     processes = {}
     for number in (1, 2):
-        add_cable(site, f"server{number}", f"switch{number}")
+        site.connect_interfaces(f"server{number}", f"switch{number}")
         site.run_ip(f"link set switch{number} master switch")
         settings = f"ptp_dst_mac {FORWARDABLE_ADDRESS}\npriority2 {10 - number}\n"
         processes[number] = start_vendor_grandmaster(
@@ -154,8 +148,8 @@ def test_relay_refuses_its_own_time_from_a_ring_of_two_boundary_clocks(network, 
     relay = network.add_daemon("relay", "relay", [grandmaster])
     site.add_ports(relay)
     site.add_ports(relay, role="client", third_party=BOUNDARY_CLOCK_LIMITS, local_priority=1)
-    add_cable(site, "ring0", "ring1")
-    add_cable(site, "core0", "core1")
+    site.connect_interfaces("ring0", "ring1")
+    site.connect_interfaces("core0", "core1")
     start_vendor_clock(site, 1, "peer0", "ring0")
     start_vendor_clock(site, 2, "ring1", "peer1", "core1")
     for daemon in (grandmaster, relay):

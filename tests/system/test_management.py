@@ -52,6 +52,8 @@ def test_pmc_reads_the_data_sets_of_a_tree(network):
         (radio, "TIME_PROPERTIES_DATA_SET", {"currentUtcOffset": "37", "ptpTimescale": "1"}),
         (radio, "PORT_DATA_SET", {"portState": "SLAVE", "logSyncInterval": "-4"}),
         (radio, "TIME_STATUS_NP", {"gmPresent": "true", "gmIdentity": grandmaster_identity}),
+        (grandmaster, "GRANDMASTER_SETTINGS_NP", {"clockClass": "6", "currentUtcOffset": "37"}),
+        (radio, "SUBSCRIBE_EVENTS_NP", {"duration": "0", "NOTIFY_PORT_STATE": "off"}),
         (radio, "DOMAIN", {"domainNumber": "44"}),
     ]
     for daemon, name, expected in expected_responses:
