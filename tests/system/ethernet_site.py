@@ -14,7 +14,7 @@ DOC_PATH = "share/doc/linuxptp"
 
 def find_profile_path():
     """Returns linuxptp's own configuration, from its package or its source tree."""
-    directory = Path(shutil.which("ptp4l")).resolve().parent
+    directory = Path(shutil.which("ptp4l") or "").resolve().parent
     paths = [base / "configs/G.8275.1.cfg" for base in (directory, directory.parent / DOC_PATH)]
     return next(path for path in paths if path.exists())
 

@@ -95,7 +95,9 @@ def start_served_ptp4l(site, grandmaster):
 
 
 def test_ptp4l_follows_with_its_unmodified_profile(site, grandmaster):
-    site.add_ports(grandmaster, domain=24 if "domainNumber" in find_profile_path().read_text() else 0)
+    site.add_ports(
+        grandmaster, domain=24 if "domainNumber" in find_profile_path().read_text() else 0
+    )
     del grandmaster.config["server"]
     site.start_daemon(grandmaster)
     site.start_ptp4l("ptp4l", "-i", "peer0", settings="").wait_for_offset()
@@ -273,7 +275,9 @@ def test_ports_must_share_the_nodes_phc(network, site, grandmaster, radio):
     """The mock gives /dev/ptpN to an interface whose name ends in N, and /dev/ptp0 to lo."""
     command = [*site.prefix, *MockKernel(network.directory).command_prefix, SYNCTREED]
     radio.config["network"] |= {"interface": "lo", "timestamping": "hardware"}
-    radio.config["ethernet_port"] = [{"interface": f"port{n}", "role": "server"} for n in (0, 10, 1)]
+    radio.config["ethernet_port"] = [
+        {"interface": f"port{n}", "role": "server"} for n in (0, 10, 1)
+    ]
     for index in (0, 10, 1):
         site.add_link(index)
     radio.write_config()

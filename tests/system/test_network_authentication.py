@@ -89,8 +89,7 @@ def test_each_ethernet_port_has_its_own_keys(network, grandmaster, radio):
     ports = [{"interface": name, "role": "client"} for name in ("peer0", "peer1")]
     radio.config["ethernet_port"] = ports
     assert "ethernet_port[0].authentication is required" in radio.expect_start_failure(2)
-    for port in ports:
-        port["authentication"] = OTHER_KEYS
+    radio.config["ethernet_port"] = [{**port, "authentication": OTHER_KEYS} for port in ports]
     assert site.start_daemon(radio).wait_for_status(state="locked")["parent"] == "ethernet:peer1"
     wait_until(
         lambda: radio.query_json("ports")[0]["authentication_failure_count"],
