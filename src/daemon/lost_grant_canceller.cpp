@@ -92,19 +92,19 @@ void LostGrantCanceller::update_clients() {
   std::vector<ClientContact> clients = runtime_.list_contacts();
   std::ranges::sort(clients);
   std::ranges::sort(lost_clients_);
-  lost_clients_.erase(std::ranges::unique(lost_clients_).begin(), lost_clients_.end());
+  lost_clients_.erase(std::unique(lost_clients_.begin(), lost_clients_.end()), lost_clients_.end());
   // Another client on the same port has replaced a lost one.
-  const auto get_key = [](const ClientContact& client) {
-    return std::tie(client.address, client.event_port);
+  const auto compare_ports = [](const ClientContact& left, const ClientContact& right) {
+    return std::tie(left.address, left.event_port) < std::tie(right.address, right.event_port);
   };
   std::erase_if(lost_clients_, [&](const ClientContact& lost) {
     const auto has_local_address = [&](const ClientContact& client) {
       return client.local_address == lost.local_address || client.local_address == IpAddress{} ||
              lost.local_address == IpAddress{};
     };
+    const auto matches = std::equal_range(clients.begin(), clients.end(), lost, compare_ports);
     return now >= lost_grant_expiry_ ||
-           std::ranges::any_of(std::ranges::equal_range(clients, get_key(lost), {}, get_key),
-                               has_local_address);
+           std::any_of(matches.first, matches.second, has_local_address);
   });
   if (!lost_clients_.empty() && status.serving && now >= next_cancel_time_) {
     runtime_.cancel_lost_grants(lost_clients_);

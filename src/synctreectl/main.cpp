@@ -64,19 +64,19 @@ struct MigrationArguments {
 };
 
 void add_migration_commands(CLI::App& app, CommandOptions& options, MigrationArguments& arguments) {
-  auto* import =
+  auto* command =
       app.add_subcommand("import-ptp4l", "Print a ptp4l configuration as synctreed.toml");
-  import->add_option("file", arguments.config_path, "The configuration of ptp4l")->required();
-  import->add_option("-i,--interface", arguments.interface_names, "A port on ptp4l's command line")
+  command->add_option("file", arguments.config_path, "The configuration of ptp4l")->required();
+  command->add_option("-i,--interface", arguments.interface_names, "A port on ptp4l's command line")
       ->allow_extra_args(false);
-  import->add_option("--clients", arguments.clients_path, "A list of the clients to allow");
-  import->callback([&] {
+  command->add_option("--clients", arguments.clients_path, "A list of the clients to allow");
+  command->callback([&] {
     print_imported_config(arguments.config_path, arguments.interface_names, arguments.clients_path);
-});
-app.add_subcommand("recall", "Make the clients of a replaced server request their grants again")
-    ->callback([&] { recall_clients(options, arguments.clients_path); })
-    ->add_option("file", arguments.clients_path, "The list of clients")
-    ->required();
+  });
+  app.add_subcommand("recall", "Make the clients of a replaced server request their grants again")
+      ->callback([&] { recall_clients(options, arguments.clients_path); })
+      ->add_option("file", arguments.clients_path, "The list of clients")
+      ->required();
 }  // namespace
 
 void add_reference_commands(CLI::App& app, CommandOptions& options, LeaseRequest& request) {

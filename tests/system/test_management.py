@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from ethernet_site import EthernetSite
 from harness import SYNCTREED, run_command, wait_until
 from mock_kernel import MockKernel
 from ptp_messages import MANAGEMENT_ERROR_TLV, MANAGEMENT_TLV, encode_management
@@ -130,6 +131,37 @@ def test_subscriber_is_notified_of_each_clock_class(network, grandmaster, bind_c
     wait_for_class(6)
     grandmaster.stop()
     wait_for_class(135)
+
+
+def test_subscription_without_expiry_is_reported_to_its_sender(network, bind_client):
+    grandmaster = start_daemon(network, "grandmaster", "grandmaster")
+    client = bind_client("subscriber")
+    client.connect(str(grandmaster.directory / "management.sock"))
+    subscription = struct.pack("!HB63x", 0xFFFF, 4)
+    client.send(encode_management(SET, SUBSCRIBE_EVENTS, subscription))
+    assert client.recv(2048).endswith(subscription)
+    assert struct.unpack_from("!H", client.recv(2048), MANAGEMENT_ID_OFFSET)[0] == PARENT_DATA_SET
+    client.send(encode_management(GET, SUBSCRIBE_EVENTS))
+    assert any(client.recv(2048).endswith(subscription) for _ in range(3))
+
+
+def test_subscriber_is_notified_of_a_crash_on_the_ethernet_client_port(
+    network, grandmaster, radio, bind_client
+):
+    site = EthernetSite(network)
+    site.add_ports(grandmaster)
+    del radio.config["parent"]
+    radio.config["ethernet_port"] = [{"interface": "peer0", "role": "client"}]
+    radio.config["paths"]["management_socket"] = "management.sock"
+    site.start_daemon(grandmaster)
+    client = bind_client("subscriber")
+    send_subscription(client, site.start_daemon(radio))
+    wait_for_port_state(client, CLIENT_STATE)
+    radio.stop(signal.SIGKILL)
+    assert struct.unpack_from("!HB", client.recv(2048), PORT_STATE_OFFSET - 2) == (
+        2,
+        LISTENING_STATE,
+    )
 
 
 def test_subscriber_is_notified_of_a_state_before_a_response_has_it(

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <utility>
 
 #include "linux/posix_clock.hpp"
@@ -139,7 +140,7 @@ void FrameTransport::read_timestamps(const Context& context, std::size_t port_in
   for (std::size_t index = 0; index < count; ++index) {
     // A switch driver may have added a tag to the frame, and any driver may have padded it.
     const auto sent = std::ranges::find_if(port.pending_frames, [&](const QueuedFrame& frame) {
-      return !std::ranges::search(batch.get_payload(index), frame.payload).empty();
+      return boost::algorithm::contains(batch.get_payload(index), frame.payload);
     });
     const auto stamp = batch.find_timestamp(index, config_.timestamp_mode);
     if (sent == port.pending_frames.end() || !stamp) continue;
