@@ -86,10 +86,10 @@ def test_each_ethernet_port_has_its_own_keys(network, grandmaster, radio):
 
     add_other_association(configure_keys(radio, [1], 1))
     del radio.config["parent"]
-    ports = [{"interface": name, "role": "client"} for name in ("peer0", "peer1")]
-    radio.config["ethernet_port"] = ports
+    radio.config["ethernet_port"] = [{"interface": f"peer{n}", "role": "client"} for n in (0, 1)]
     assert "ethernet_port[0].authentication is required" in radio.expect_start_failure(2)
-    radio.config["ethernet_port"] = [{**port, "authentication": OTHER_KEYS} for port in ports]
+    for port in radio.config["ethernet_port"]:
+        port["authentication"] = OTHER_KEYS
     assert site.start_daemon(radio).wait_for_status(state="locked")["parent"] == "ethernet:peer1"
     wait_until(
         lambda: radio.query_json("ports")[0]["authentication_failure_count"],

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/predicate.hpp>
+#include <cstring>
 #include <utility>
 
 #include "linux/posix_clock.hpp"
@@ -140,7 +140,9 @@ void FrameTransport::read_timestamps(const Context& context, std::size_t port_in
   for (std::size_t index = 0; index < count; ++index) {
     // A switch driver may have added a tag to the frame, and any driver may have padded it.
     const auto sent = std::ranges::find_if(port.pending_frames, [&](const QueuedFrame& frame) {
-      return boost::algorithm::contains(batch.get_payload(index), frame.payload);
+      const auto bytes = batch.get_payload(index);
+      return ::memmem(bytes.data(), bytes.size(), frame.payload.data(), frame.payload.size()) !=
+             nullptr;
     });
     const auto stamp = batch.find_timestamp(index, config_.timestamp_mode);
     if (sent == port.pending_frames.end() || !stamp) continue;
