@@ -11,6 +11,8 @@ constexpr double kRadioStandbyShare = 0.1875;
 constexpr double kRelayStandbyShare = 0.9;
 /// Time for two exchanges at a standby's rate, which show whether a known link is still usable.
 constexpr Duration kTrialDuration = 1s;
+/// A radio that leaves a full parent holds a slot at another for this long, to acquire its link.
+constexpr Duration kMaxMoveDuration = 10s;
 constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
 constexpr double kMaxSurveyRateHz = 64;
@@ -48,6 +50,11 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
 
   max_rate_hz_ = 0;
   const bool is_relay = config_.role == Role::kRelay;
+  // A radio that is still on a full parent has no usable standby. It asks the others as an active
+  // client, so that a full one makes room in turn.
+  const std::uint8_t overflow_distance = has_working_parent && !is_relay && primary.is_available()
+                                             ? primary.get_reply().status.overflow_distance
+                                             : 0;
   for (const auto& source : sources_) {
     ParentSession& session = source->get_session();
     // A two-step transparent clock without the key would invalidate each short reply by setting its
@@ -58,13 +65,15 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
     const bool is_primary = source == &primary;
     // A full server admits an active client in place of a standby. So a node without a working
     // parent asks as an active client wherever it has no grant, and stays one for a trial.
+    const bool is_destination = !is_primary && overflow_distance != 0 &&
+                                session.get_service().get_grant_age(now) < kMaxMoveDuration;
     const bool is_standby =
         follows_reference ||
-        (!is_primary &&
+        (!is_primary && !is_destination &&
          (has_working_parent || session.get_service().get_grant_age(now) > kTrialDuration));
     double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
     // The server has reserved the base rate for a standby.
-    if (is_acquiring(now, *source)) {
+    if (is_destination || is_acquiring(now, *source)) {
       rate_hz =
           std::max(rate_hz, std::min(config_.rate_hz, get_base_rate_hz({.is_relay = is_relay})));
     }
@@ -81,7 +90,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
                      .short_exchange = !has_keyless_clocks && session.can_use_short_exchange(),
                      .accepts_sparse_timestamps = !has_survey(*source),
                      .accepts_link_only = true,
-                     .rate_need = RateNeed::kNormal},
+                     .rate_need = RateNeed::kNormal,
+                     .overflow_distance = is_destination ? overflow_distance : std::uint8_t{0}},
          .objection = source->get_bound().get_objection()});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }

@@ -17,8 +17,6 @@ constexpr Duration kPreemptionDelay = 250ms;
 constexpr Duration kMinSuspensionInterval = 2s;
 constexpr std::size_t kMaxExcessClientCount = 65'536;
 constexpr Duration kPurgeInterval = 1s;
-/// A denied radio asks all its candidates, and by now it has a grant from any that has capacity.
-constexpr Duration kDrainDelay = 1s;
 constexpr Duration kDrainGroupInterval = 125ms;
 constexpr std::uint32_t kDrainGroupCount = 16;
 // A stall of any length affects two samples at most.
@@ -77,7 +75,8 @@ bool AdmissionControl::admit_client(MonotonicTime now, Grantee& candidate) {
     excess_requests_.erase({candidate.endpoint.address, candidate.identity.clock_identity});
     return true;
   }
-  if (is_active_radio) denied_requests_.add_request(now);
+  if (is_active_radio)
+    overflow_.record_denial(now, candidate.session.value_or(SessionTlv{}).overflow_distance);
   return false;
 }
 
@@ -95,10 +94,20 @@ bool AdmissionControl::is_allowed(const IpAddress& address) const {
   return contains_address(config_.allowed_networks, address);
 }
 
-bool AdmissionControl::should_drain(MonotonicTime now, const Grantee& grantee) const {
-  const Duration duration = denied_requests_.get_duration(now) - kDrainDelay;
-  return duration >= 0s && grantee.rank <= AdmissionRank::kActiveRadio &&
-         duration >= kDrainGroupInterval * (grantee.slot_index % kDrainGroupCount);
+std::uint8_t AdmissionControl::select_overflow_distance(MonotonicTime now,
+                                                        const Grantee& grantee) const {
+  const std::uint8_t distance = overflow_.get_distance(now);
+  if (distance == 0 || grantee.rank > AdmissionRank::kActiveRadio) return 0;
+  const std::uint8_t client_distance = grantee.session.value_or(SessionTlv{}).overflow_distance;
+  const bool is_arriving = client_distance != 0 && client_distance < distance;
+  const Duration delay = kDrainGroupInterval * (grantee.slot_index % kDrainGroupCount);
+  return !is_arriving && overflow_.get_duration(now) >= delay ? distance : 0;
+}
+
+SessionTlv AdmissionControl::accept_session(MonotonicTime now, SessionTlv session) const {
+  session.short_exchange &= config_.allows_short_exchange;
+  session.is_standby |= overflow_.is_reverse_move(now, session.overflow_distance);
+  return session;
 }
 
 bool AdmissionControl::has_free_slot() const {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "ptp/responder/grant_table.hpp"
+#include "ptp/responder/overflow_tracker.hpp"
 #include "ptp/responder/request_streak.hpp"
 #include "ptp/responder/server_config.hpp"
 #include "ptp/responder/server_load.hpp"
@@ -34,7 +35,11 @@ class AdmissionControl {
   /// A denied radio may have no other parent, while a grantee has a usable standby. So a server
   /// that keeps denying active radios sets the draining flag for a growing share of its radios.
   /// Those that move become standbys, which it can preempt. The others keep their service.
-  [[nodiscard]] bool should_drain(MonotonicTime now, const Grantee& grantee) const;
+  /// Returns the overflow distance to send to `grantee` with that flag, or 0 for no flag.
+  [[nodiscard]] std::uint8_t select_overflow_distance(MonotonicTime now,
+                                                      const Grantee& grantee) const;
+  /// Returns the flags that this server grants for `session`.
+  [[nodiscard]] SessionTlv accept_session(MonotonicTime now, SessionTlv session) const;
   [[nodiscard]] const ServerLoad& get_load() const { return load_; }
   /// Returns `ServerConfig::max_exchange_rate_hz` in work units per second.
   [[nodiscard]] double get_configured_work_rate() const {
@@ -75,7 +80,7 @@ class AdmissionControl {
   RateLimiter purge_limiter_;
   RequestStreak preempting_requests_;  ///< Of active radios that have waited long enough.
   MonotonicTime suspension_time_ = MonotonicTime::min();
-  RequestStreak denied_requests_;  ///< Of active radios that do not fit with preemption either.
+  OverflowTracker overflow_;  ///< Of active radios that do not fit with preemption either.
   std::uint64_t preemption_count_ = 0;
   int timestamp_overload_count_ = 0;  ///< Consecutive load samples.
   std::uint16_t cancel_sequence_id_ = 0;

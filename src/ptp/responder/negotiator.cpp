@@ -86,12 +86,6 @@ bool has_request(const Message& message, MessageType type) {
   });
 }
 
-std::optional<SessionTlv> accept_session(std::optional<SessionTlv> session,
-                                         const ServerConfig& config) {
-  if (session) session->short_exchange &= config.allows_short_exchange;
-  return session;
-}
-
 /// A standard client may hold a grant in silence, so its grants grow with the time for which it has
 /// renewed them.
 std::chrono::seconds compute_max_duration(MonotonicTime now, const Grantee& grantee,
@@ -158,7 +152,7 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.type = MessageType::kSignaling;
   response.sequence_id = message.sequence_id;
   response.target_port = message.source_port;
-  response.session = accept_session(message.session, admission_.get_config());
+  if (message.session) response.session = admission_.accept_session(now, *message.session);
   // A server without time can still revoke the time that it gave.
   if (response.session && !snapshot_.serving && snapshot_.status.premises.limit_digest != 0)
     response.premises = snapshot_.status.premises;

@@ -7,6 +7,9 @@ namespace synctree {
 
 class RequestStreak {
  public:
+  /// A radio without a parent retries at least once per second. This allows for one lost request.
+  static constexpr Duration kTimeout = 2s;
+
   void add_request(MonotonicTime now) {
     if (has_expired(now)) first_time_ = now;
     last_time_ = now;
@@ -19,9 +22,6 @@ class RequestStreak {
   [[nodiscard]] bool has_expired(MonotonicTime now) const { return now >= last_time_ + kTimeout; }
 
  private:
-  /// A radio without a parent retries at least once per second. This allows for one lost request.
-  static constexpr Duration kTimeout = 2s;
-
   MonotonicTime first_time_ = MonotonicTime::min();
   MonotonicTime last_time_ = MonotonicTime::min();
 };

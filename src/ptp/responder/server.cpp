@@ -127,7 +127,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     store_report(now, *grantee, request);
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_delay_resp(*grantee, request, *packet.receive_time,
-                                 admission_.should_drain(now, *grantee));
+                                 admission_.select_overflow_distance(now, *grantee));
     send_aligned_sync(now, *grantee, request_age);
     return;
   }
@@ -165,7 +165,8 @@ void Server::send_short_reply(Instant now, const PendingReply& reply) {
   grantee->needs_follow_up |= reply.token.sequence_id % kShortFollowUpPeriod == 0;
   const bool is_stamped =
       reply.may_be_stamped && timestamp_budget_.try_acquire(now.monotonic, *grantee);
-  transmitter_.send_short_reply(*grantee, reply, admission_.should_drain(now.monotonic, *grantee),
+  transmitter_.send_short_reply(*grantee, reply,
+                                admission_.select_overflow_distance(now.monotonic, *grantee),
                                 is_stamped, rates_.get_stated_limit(*grantee));
 }
 

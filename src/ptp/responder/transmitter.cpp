@@ -1,5 +1,7 @@
 #include "ptp/responder/transmitter.hpp"
 
+#include <utility>
+
 #include "ptp/responder/standard_messages.hpp"
 #include "ptp/responder/sync_token.hpp"
 
@@ -21,14 +23,15 @@ bool update_forwarded_drain(Grantee& grantee, bool forwards_drain) {
 }
 
 /// Returns whether the next reply to `grantee` has the draining flag.
-bool update_drain(const ServiceSnapshot& snapshot, Grantee& grantee, bool should_drain) {
+bool update_drain(const ServiceSnapshot& snapshot, Grantee& grantee,
+                  std::uint8_t overflow_distance) {
   return snapshot.serving &&
-         (update_forwarded_drain(grantee, snapshot.forwards_drain) || should_drain);
+         (update_forwarded_drain(grantee, snapshot.forwards_drain) || overflow_distance != 0);
 }
 
 /// Adds the status item to a reply, or only the link item while the node is not serving.
 void add_status(const ServiceSnapshot& snapshot, const SessionTlv& session, bool is_draining,
-                Message& reply) {
+                std::uint8_t overflow_distance, Message& reply) {
   reply.has_version_2 = session.has_version_2;
   if (!snapshot.serving) {
     reply.link = snapshot.link.value();
@@ -36,6 +39,7 @@ void add_status(const ServiceSnapshot& snapshot, const SessionTlv& session, bool
   }
   reply.status = snapshot.status;
   reply.status->draining |= is_draining;
+  reply.status->overflow_distance = overflow_distance;
 }
 
 }  // namespace
@@ -72,33 +76,37 @@ void Transmitter::send_follow_up(const Grantee& grantee, std::uint16_t sequence_
 }
 
 void Transmitter::send_delay_resp(Grantee& grantee, const Message& request,
-                                  OscillatorTime receive_time, bool should_drain) {
+                                  OscillatorTime receive_time, std::uint8_t overflow_distance) {
   Message message = make_delay_resp(snapshot_, request, receive_time);
   if (grantee.session) {
     message.raw_timestamp = to_remote_time(receive_time);
-    add_status(snapshot_, *grantee.session, update_drain(snapshot_, grantee, should_drain),
-               message);
+    add_status(snapshot_, *grantee.session, update_drain(snapshot_, grantee, overflow_distance),
+               overflow_distance, message);
   }
   port_.send_message(grantee.endpoint, message);
 }
 
-void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
-                                   bool is_stamped, RateLimit rate_limit) {
+void Transmitter::send_short_reply(Grantee& grantee, const PendingReply& reply,
+                                   std::uint8_t overflow_distance, bool is_stamped,
+                                   RateLimit rate_limit) {
   port_.send_reply(
       grantee.endpoint,
-      select_template(grantee.session.value(), update_drain(snapshot_, grantee, should_drain)),
+      select_template(grantee.session.value(), update_drain(snapshot_, grantee, overflow_distance),
+                      overflow_distance),
       reply.token.sequence_id,
       {to_remote_time(reply.receive_time - reply.correction), grantee.take_transmit_time(),
        grantee.reply_sequence_id, abs(reply.correction), grantee.generation, rate_limit},
       is_stamped ? reply.token.pack() : 0, grantee.event_port);
 }
 
-ReplyTemplate& Transmitter::select_template(const SessionTlv& session, bool is_draining) {
+ReplyTemplate& Transmitter::select_template(const SessionTlv& session, bool is_draining,
+                                            std::uint8_t overflow_distance) {
   const std::size_t index = (session.has_version_2 ? 2 : 0) + (is_draining ? 1 : 0);
-  if (!has_template_[index] || !port_.is_current(templates_[index])) {
+  if (std::exchange(overflow_distances_[index], overflow_distance) != overflow_distance ||
+      !has_template_[index] || !port_.is_current(templates_[index])) {
     // twoStepFlag stays clear: no Follow_Up follows, so a transparent clock must correct the Sync.
     Message message{.type = MessageType::kSync};
-    add_status(snapshot_, session, is_draining, message);
+    add_status(snapshot_, session, is_draining, overflow_distance, message);
     templates_[index] = port_.encode_template(message);
     has_template_.set(index);
   }

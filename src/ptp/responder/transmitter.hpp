@@ -1,6 +1,7 @@
 // Builds and sends the messages that a grant entitles a client to.
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <cstdint>
 #include <vector>
@@ -25,11 +26,11 @@ class Transmitter {
   void send_sync(Grantee& grantee);
   void send_follow_up(const Grantee& grantee, std::uint16_t sequence_id,
                       OscillatorTime transmit_time);
-  /// `should_drain` sets the draining flag in this reply alone.
+  /// A nonzero `overflow_distance` sets the draining flag in this reply alone.
   void send_delay_resp(Grantee& grantee, const Message& request, OscillatorTime receive_time,
-                       bool should_drain);
+                       std::uint8_t overflow_distance);
   /// Requests a transmit timestamp if `is_stamped`.
-  void send_short_reply(Grantee& grantee, const PendingReply& reply, bool should_drain,
+  void send_short_reply(Grantee& grantee, const PendingReply& reply, std::uint8_t overflow_distance,
                         bool is_stamped, RateLimit rate_limit);
 
  private:
@@ -37,11 +38,13 @@ class Transmitter {
   /// snapshot is.
   static constexpr std::size_t kTemplateCount = 4;
 
-  [[nodiscard]] ReplyTemplate& select_template(const SessionTlv& session, bool is_draining);
+  [[nodiscard]] ReplyTemplate& select_template(const SessionTlv& session, bool is_draining,
+                                               std::uint8_t overflow_distance);
 
   MessagePort& port_;
   const ServiceSnapshot& snapshot_;
   std::bitset<kTemplateCount> has_template_;
+  std::array<std::uint8_t, kTemplateCount> overflow_distances_{};  ///< Of each template.
   std::vector<ReplyTemplate> templates_{kTemplateCount};
 };
 

@@ -83,7 +83,8 @@ Premises read_premises_item(ByteReader& data) {
   // The extreme values of the type stand for "always" and "never".
   write_time(data, clamp_time(status.chain_expiry));
   data.write(pack_chain_pause(status.chain_pause));
-  data.write(served.time.get_assurance());
+  data.write(static_cast<std::uint8_t>(static_cast<unsigned>(served.time.get_assurance()) |
+                                       status.overflow_distance << kOverflowDistanceShift));
   data.write(status.lease_age_ms);
   data.write(served.lock_age_s);
   const ReferenceTime origin = clamp_time(status.estimate.time);
@@ -108,7 +109,10 @@ Premises read_premises_item(ByteReader& data) {
   served.branch = data.read<std::uint32_t>();
   status.chain_expiry = read_time<OscillatorTime>(data);
   status.chain_pause = data.read<std::uint8_t>() * kChainPauseUnit;
-  const auto assurance = read_in_range(data, Assurance::kUnknown, Assurance::kProven);
+  const auto assurance_octet = data.read<std::uint8_t>();
+  const auto assurance = static_cast<Assurance>(assurance_octet % (1U << kOverflowDistanceShift));
+  status.overflow_distance = assurance_octet >> kOverflowDistanceShift;
+  data.require(assurance <= Assurance::kProven && status.overflow_distance <= kMaxOverflowDistance);
   status.lease_age_ms = data.read<std::uint16_t>();
   served.lock_age_s = data.read<std::uint32_t>();
   const auto anchor = read_time<OscillatorTime>(data);
