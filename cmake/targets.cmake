@@ -28,3 +28,12 @@ function(synctree_add_test name)
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
     PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
 endfunction()
+
+# The debug information describes the program's maps. Further arguments are its headers.
+function(synctree_compile_bpf object source)
+  find_program(SYNCTREE_BPF_COMPILER clang REQUIRED)
+  add_custom_command(OUTPUT ${object}
+    COMMAND ${SYNCTREE_BPF_COMPILER} -target bpfel -O2 -g -Wall -Werror -fdebug-compilation-dir=.
+      -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE} -c ${source} -o ${object}
+    DEPENDS ${source} ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR} VERBATIM)
+endfunction()

@@ -55,7 +55,8 @@ int run_command(int argc, char** argv) {
       {"io_uring", create_io_uring_path},
       {"af_packet", create_af_packet_path},
       {"af_packet_ring", create_receive_ring_path},
-      {"af_xdp", create_af_xdp_path}};
+      {"af_xdp", create_af_xdp_path},
+      {"kernel_replies", create_kernel_reply_path}};
   std::string path_name;
   std::string config_path;
   CLI::App app("Runs a relay on an alternative packet path, in the capacity benchmark's testbed.");

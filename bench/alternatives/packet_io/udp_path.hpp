@@ -56,5 +56,8 @@ PathPointer create_af_packet_path(const RuntimeConfig& config);
 PathPointer create_receive_ring_path(const RuntimeConfig& config);
 /// Sends whole frames through an AF_XDP ring in copy mode, which stamps their completion.
 PathPointer create_af_xdp_path(const RuntimeConfig& config);
+/// A BPF program answers seven requests in eight, with software times. It needs the split topology,
+/// because on plain veth it runs on the client's core.
+PathPointer create_kernel_reply_path(const RuntimeConfig& config);
 
 }  // namespace synctree::bench
