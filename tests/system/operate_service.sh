@@ -218,6 +218,7 @@ run_upgrade_boot() {
   check_installation_reports_an_outdated_configuration
   check_bad_configuration_fails_the_start
   check_radio_locks_through_the_fast_path
+  bash /mnt/check_stacked_interfaces.sh
   check_purge_keeps_only_the_configuration
 }
 

@@ -129,6 +129,7 @@ def test_service_from_installation_to_purge(package_directory, reader_example, t
     shutil.copytree(package_directory, files / "current")
     shutil.copy(reader_example, files)
     shutil.copy(SOURCE_DIRECTORY / "tests/system/operate_service.sh", files)
+    shutil.copy(SOURCE_DIRECTORY / "tests/system/check_stacked_interfaces.sh", files)
     packages = list_dependencies(files.glob("*/*.deb")) | {"chrony", "curl", "openssl"}
     create_machine(machine, packages, files)
     for phase in ("install", "upgrade"):

@@ -13,6 +13,7 @@ BASE_PACKAGES = {"systemd-sysv", "udev", "dbus", "linux-image-amd64", "tiny-init
 # A full set of kernel modules would be most of the disk image.
 KERNEL_MODULES = ["e1000e", "virtio*", "ext4", "jbd2", "mbcache", "crc16", "crc32c_generic"]
 KERNEL_MODULES += ["sch_ingress", "cls_bpf"]
+KERNEL_MODULES += ["veth", "bridge", "8021q", "garp", "mrp", "stp", "llc", "bonding", "tls"]
 # The initramfs that the kernel's package builds has the drivers of the host's disk.
 INITRAMFS_COMMAND = (
     "mktirfs -o /initrd.img --auto-modules=no --microcode=no "
