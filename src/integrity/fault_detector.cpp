@@ -8,6 +8,8 @@ namespace {
 /// Queueing hides most of a set's compression. journal/bugs/late-detection-of-silent-faults.md has
 /// the measurements.
 constexpr double kDeficitGain = 4;
+/// Later, a change of rate would count as a step.
+constexpr Duration kAbruptStepDuration = 1s;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ std::optional<Interval> FaultDetector::measure_step(const SourceObservation& sou
     step_tracker_ =
         std::make_unique<StepTracker>(earlier_set.extrapolate(set.get_anchor()), step_.size_ns);
     step_.time = source.now;
+    abrupt_step_ns_.reset();
   };
   // The midpoint of an older checkpoint is too uncertain.
   if (source.has_new_fault) {
@@ -50,9 +53,28 @@ std::optional<Interval> FaultDetector::measure_step(const SourceObservation& sou
     return step_ns;
   }
   step_.size_ns = step_tracker_->estimate_step_ns(step_ns);
+  measure_abrupt_step(source);
+  if (abrupt_step_ns_) {
+    const double sum_ns = step_ns.clamp(step_tracker_->get_earlier_step_ns() + *abrupt_step_ns_);
+    if (std::abs(sum_ns) > std::abs(step_.size_ns)) step_.size_ns = sum_ns;
+  }
   if (source.now >= source.set_start + kHorizon && !source.is_surveying && !is_queued)
     end_measurement();
   return std::nullopt;
+}
+
+// Rule 9. The checkpoint's midpoint has a horizon of the node's own drift, which can hide most of a
+// step. The set that became empty has none.
+void FaultDetector::measure_abrupt_step(const SourceObservation& source) {
+  if (!source.emptied_set || source.now > step_.time + kAbruptStepDuration) return;
+  const TimeSet earlier_set = source.emptied_set->extrapolate(source.set.get_anchor());
+  const Interval step_ns = source.set.compute_offset_ns(earlier_set);
+  if (step_ns.contains(0)) return;
+  // A queue moves the new set's midpoint, but not its near end.
+  const double gap_ns = step_ns.clamp(0);
+  abrupt_step_ns_ = Interval{gap_ns, gap_ns}
+                        .widen(2 * earlier_set.get_radius_ns())
+                        .clamp(step_ns.get_midpoint());
 }
 
 void FaultDetector::cancel_measurement() {

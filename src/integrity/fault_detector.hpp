@@ -82,9 +82,11 @@ class FaultDetector {
 
   void track_ramp(const SourceObservation& source);
   [[nodiscard]] std::optional<Interval> measure_step(const SourceObservation& source);
+  void measure_abrupt_step(const SourceObservation& source);
   [[nodiscard]] std::optional<bool> track_compression(const SourceObservation& source);
 
   MeasuredStep step_;
+  std::optional<double> abrupt_step_ns_;  ///< Of the running measurement.
   double min_width_ns_ = HUGE_VAL;
   double width_deficit_ns_ = 0;
   bool has_lost_half_width_ = false;

@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -79,6 +80,20 @@ class PageAppendixTest : public testing::Test {
   std::filesystem::path path = directory / "clock";
   std::optional<PageFile> file;
 };
+
+TEST_F(PageAppendixTest, LongerCheckpointNeedsNoFurtherBlocks) {
+  const auto count_blocks = [&] {
+    struct stat status {};
+    EXPECT_EQ(stat(path.c_str(), &status), 0);
+    return status.st_blocks;
+  };
+  CheckpointRecord record = load_version_5();
+  record.combiner.sources.resize(kMaxParentCount, record.combiner.sources[0]);
+  const auto block_count = count_blocks();
+  for (int slot = 0; slot < 2; ++slot)
+    file->store_section(PageSection::kCheckpoint, encode_checkpoint(record));
+  EXPECT_EQ(count_blocks(), block_count);
+}
 
 TEST_F(PageAppendixTest, ReplacementOfADeletedPageHasTheData) {
   std::filesystem::remove(path);

@@ -1,5 +1,6 @@
 #include "clock/page/page_appendix.hpp"
 
+#include <fcntl.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
@@ -18,6 +19,8 @@ struct SlotHeader {
 };
 
 constexpr std::size_t kMaxDataSize = PageAppendix::kSlotSize - sizeof(SlotHeader);
+/// Holds the checkpoint of a node with 16 parents.
+constexpr off_t kReservedCheckpointSize = off_t{64} << 10U;
 
 off_t compute_slot_offset(std::size_t section_index, std::uint64_t generation) {
   return static_cast<off_t>(PageAppendix::kOffset +
@@ -60,6 +63,12 @@ void PageAppendix::store_section(const FileDescriptor& file, PageSection section
 }
 
 void PageAppendix::copy_sections(const FileDescriptor& file) const {
+  // The file system may fill before the first checkpoint, or before a suspect makes it longer.
+  for (const std::uint64_t generation : {0U, 1U}) {
+    const auto index = static_cast<std::size_t>(PageSection::kCheckpoint);
+    std::ignore = fallocate(file.get(), FALLOC_FL_KEEP_SIZE, compute_slot_offset(index, generation),
+                            kReservedCheckpointSize);
+  }
   for (std::size_t index = 0; index < sections_.size(); ++index) write_section(file, index);
 }
 

@@ -153,9 +153,6 @@ void Negotiator::handle_signaling(MonotonicTime now, const Endpoint& source,
   response.sequence_id = message.sequence_id;
   response.target_port = message.source_port;
   if (message.session) response.session = admission_.accept_session(now, *message.session);
-  // A server without time can still revoke the time that it gave.
-  if (response.session && !snapshot_.serving && snapshot_.status.premises.limit_digest != 0)
-    response.premises = snapshot_.status.premises;
   if (grantee == nullptr) {
     handle_new_client(now,
                       {.endpoint = client,
@@ -380,6 +377,10 @@ void Negotiator::send_response(MonotonicTime now, const Endpoint& destination,
     has_grant |= answer.duration_s != 0;
     has_denial |= answer.action == NegotiationAction::kGrant && answer.duration_s == 0;
   }
+  // A server that will send no time can still revoke the time that it gave.
+  if (response.session && (!snapshot_.serving || has_denial) &&
+      snapshot_.status.premises.limit_digest != 0)
+    response.premises = snapshot_.status.premises;
   if (has_grant) ++grant_count_;
   if (has_denial) ++denial_count_;
   const int divisor = admission_.get_load().cpu_share > kBusyCpuShare ? kBusyDenialDivisor : 1;
