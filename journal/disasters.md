@@ -48,3 +48,31 @@ of up to about 42 ppb while the clock moves. A network whose bounds stay under 1
 
 The tracking slew, with its time constant of 16 s, lags 200 ns behind a set that grows by 13 ns/s. So an excess over 1,440 ns decays in 0.5 s, at the same highest rate.
 Relays do not center: their clients take the set, and their third-party clients would only get the error.
+
+| Limit on the move | `storm` at 1% of its radios: `transmit_ratio`; worst error | `test-case-12` |
+|---|---|---|
+| No centering | 0.720; 388 ns | 0.35; 149 ns |
+| 800 ns, chosen | Within 1,100 ns | 0.81; 882 ns |
+| 950 ns, three seeds | 0.726 to 0.730; 993 to 1,100 ns | 0.84 to 0.93; 970 to 1,314 ns |
+| None | 1,228 ns | 1; 1,037 ns |
+
+### The rate
+
+A radio whose rate interval is lopsided slews toward its middle, for up to 250 ns, if that brings the frequency bound within 92 ppb. It starts again only within 100 ns
+of its estimate, or it would flap at each update. The first version of both slews gave 53 ppb of true frequency error in cold-front, whose estimated rate is up to 30 ppb off.
+They now get 50 ppb less a third of the interval's radius.
+
+| cold-front, one seed | `transmit_ratio` | Worst error | Worst frequency error |
+|---|---|---|---|
+| Neither | 0.285 | 218 ns | 35 ppb |
+| The time alone, at up to 38 ppb | 0.328 | 183 ns | 53 ppb |
+| Time and rate, at up to 38 and 30 ppb | 0.512 | 256 ns | 54 ppb |
+| Both within the carrier's limit, chosen | 0.444 | 246 ns | 36 ppb |
+
+After a power cycle the rate interval is symmetric, so this gains under 0.001 in the disasters.
+
+## Not built
+
+- **Not following a slowly spoofed grandmaster.** A ramp within the relays' drift limits fits either grandmaster, so the bound must cover both, and the radios go off the air whichever one the clock follows.
+  Steering toward the one whose rate stayed put would only lower the error.
+- **A common holdover without grandmasters.** It needs a root that issues labels without a lease. It narrows no absolute bound.

@@ -127,3 +127,12 @@ On the same schedule and 8 seeds, 0.7.0 has those two and also violates `bound` 
 The generator of 0.7.0 draws another schedule for that index, with receivers on both relays. There `traceability` failed on 6 to 8 of 8 seeds, and in 0.7.0 on none:
 a relay that loses its receiver picked its first usable parent, the grandmaster that later steps, where 0.7.0 picked the other relay. That grandmaster was healthy then,
 and a step of 33 ppb for 14 s does not show in a bound of 2 µs. Later builds pick the other relay again, and pass on 8 of 8 seeds.
+
+**Later.** Every denial now has the premises, and the page's file reserves the checkpoint's blocks. A future time still revokes at each lost disk, because the node cannot know
+that its clients have heard of that edit; it has an expected-failure test.
+
+A tighter bound after an edit was tried again on paper. By convexity, relaxing each inequality by d scales the set by 1 + d/m about any world that meets them all with a margin m.
+A constant asymmetry gives such a world, but assumption 5 lets the asymmetry vary within its limit, so none need exist. Only the link's raw samples can rebuild the set.
+
+On the 400 schedules that 0.7.0 draws for `sweep --broken-limits --no-operations --seed 90777`, each version with its own checker, 0.7.0 and the version with objections both have 13 detectable `bound`
+violations, of 45 and 46; `accuracy` has 8 and 7. Index 280 became undetectable or passed. Index 198 has a false bound for 1 to 2 s in both, and now ends 0.25 s after the packets prove it.

@@ -25,3 +25,8 @@ as behind a one-way queue, then excludes the estimate and still contains both tr
 The step now shrinks to the largest offset that the two sets allow, which contains the real step if the other source is true. All 7 have no violation again.
 The rest, about the sum of the two radii, stays for the hour: the median bound in the first scenario is 633 ns, against 213 ns with no cover and 6,031 ns with all of it.
 `scenarios/broken-limits/overestimated-step-and-wide-standby.toml` has the case. In 15 of the 27, the drift makes the estimate too small, and the bound is false with or without either change.
+
+## The estimate was too small
+
+The checkpoint's midpoint has 15 s of the node's own drift. The set that became empty has none, so a new set's offset from it, within 1 s, is a second estimate,
+and the larger one is covered. It decides no refusal, because a ramp drags that set along. `scenarios/broken-limits/underestimated-step.toml` went from 1,876 `bound` violations to none.

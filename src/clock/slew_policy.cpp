@@ -36,6 +36,19 @@ constexpr double kShortSlewDurationS = 1;
 // Covers the fine correction of a steered PHC, and the growth of the bound until the next update.
 constexpr double kTransmitMarginPpb = 8;
 
+// A slew toward the middle of the rates takes the clock away from its estimate. After it has
+// reached the maximum offset, the clock returns most of the way, so that the radio does not flap.
+constexpr double kMaxCenteringOffsetNs = 250;
+constexpr double kMaxStartOffsetNs = 100;
+
+/// The estimated rate is rarely off by more than a third of its interval's radius. A slew that only
+/// keeps a radio on the air takes what that leaves of the carrier's limit.
+double compute_max_centering_ppb(const ClockRecord& record) {
+  constexpr double kCarrierLimitPpb = 50;
+  return std::min(std::fdim(kCarrierLimitPpb, record.slow_rate_ppb.get_width() / 6),
+                  kMaxTrackingSlewPpb);
+}
+
 double compute_rate_margin_ppb(double offset_ns) {
   const double slew_duration_s = std::max(std::abs(offset_ns) / kMaxErrorRatePpb, kMarginCostS);
   return std::min(kMaxRateMarginPpb, kMaxErrorRatePpb * kMarginCostS / slew_duration_s);
@@ -81,6 +94,21 @@ double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns) {
                            (offset_ns > 0 ? -error_ppb.low : error_ppb.high));
 }
 
+double compute_centering_slew_ppb(const ClockRecord& record, double offset_ns,
+                                  bool is_transmitting) {
+  const Interval error_ppb =
+      record.slow_rate_ppb.shift(-record.rate_ppb).widen(record.max_wander_ppb);
+  const double excess_ppb =
+      error_ppb.get_magnitude() - (kMaxTransmitFrequencyPpb - kTransmitMarginPpb);
+  const double max_slew_ppb =
+      std::min(std::abs(error_ppb.get_midpoint()), compute_max_centering_ppb(record));
+  const double direction = std::copysign(1.0, error_ppb.get_midpoint());
+  if (excess_ppb <= 0 || excess_ppb > max_slew_ppb + kTransmitMarginPpb / 2 ||
+      -direction * offset_ns > (is_transmitting ? kMaxCenteringOffsetNs : kMaxStartOffsetNs))
+    return 0;
+  return direction * std::min(excess_ppb, max_slew_ppb);
+}
+
 double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {
   const double scale = std::max(1.0, phase_budget_ns / kNominalBudgetNs);
   const double fine_slew_ppb = std::min(std::abs(offset_ns) / kFineTimeConstantS, kMaxFineSlewPpb);
@@ -88,8 +116,8 @@ double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {
                     kMaxTrackingSlewPpb * scale);
 }
 
-double compute_urgent_slew_ppb(double excess_ns) {
-  return std::min(excess_ns / kUrgentTimeConstantS, kMaxTrackingSlewPpb);
+double compute_urgent_slew_ppb(const ClockRecord& record, double excess_ns) {
+  return std::min(excess_ns / kUrgentTimeConstantS, compute_max_centering_ppb(record));
 }
 
 bool needs_fast_slew(double offset_ns, double phase_budget_ns) {

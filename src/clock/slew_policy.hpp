@@ -21,11 +21,16 @@ inline constexpr double kMaxSlewDurationS = 16;
 /// Returns the fastest slew, in the direction of `offset_ns`, that lets a radio keep transmitting.
 [[nodiscard]] double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns);
 
+/// Returns the slew toward the middle of the rates without which a radio would not transmit, or 0.
+/// The clock must move by `offset_ns` to reach its estimate.
+[[nodiscard]] double compute_centering_slew_ppb(const ClockRecord& record, double offset_ns,
+                                                bool is_transmitting);
+
 /// Returns the magnitude of the slew that removes `offset_ns` without disturbing a radio's carrier.
 [[nodiscard]] double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns);
 
 /// The same for `excess_ns` of a bound that is about to take a radio off the air.
-[[nodiscard]] double compute_urgent_slew_ppb(double excess_ns);
+[[nodiscard]] double compute_urgent_slew_ppb(const ClockRecord& record, double excess_ns);
 
 /// Returns whether a muted clock in holdover removes `offset_ns` at the maximum rate.
 [[nodiscard]] bool needs_fast_slew(double offset_ns, double phase_budget_ns);

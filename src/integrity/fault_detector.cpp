@@ -69,12 +69,12 @@ void FaultDetector::measure_abrupt_step(const SourceObservation& source) {
   if (!source.emptied_set || source.now > step_.time + kAbruptStepDuration) return;
   const TimeSet earlier_set = source.emptied_set->extrapolate(source.set.get_anchor());
   const Interval step_ns = source.set.compute_offset_ns(earlier_set);
-  if (step_ns.contains(0)) return;
+  // The end of a refused step returns from a time that was never covered.
+  if (step_ns.contains(0) || !source.emptied_set->overlaps(source.checkpoint)) return;
   // A queue moves the new set's midpoint, but not its near end.
   const double gap_ns = step_ns.clamp(0);
-  abrupt_step_ns_ = Interval{gap_ns, gap_ns}
-                        .widen(2 * earlier_set.get_radius_ns())
-                        .clamp(step_ns.get_midpoint());
+  abrupt_step_ns_ =
+      Interval{gap_ns, gap_ns}.widen(2 * earlier_set.get_radius_ns()).clamp(step_ns.get_midpoint());
 }
 
 void FaultDetector::cancel_measurement() {

@@ -328,7 +328,8 @@ void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
   state.status.estimate = result.own_set.clamp(estimate.time, estimate.rate_ppb);
   state.target.time = {result.served.time, state.status.estimate};
   // The middle of a cover for a suspect is neither side's time.
-  if (config_.role == Role::kRadio && result.served.time == result.own_set)
+  state.target.may_center = config_.role == Role::kRadio && result.served.time == result.own_set;
+  if (state.target.may_center)
     state.target.time->estimate = center_for_transmission(result.own_set, state.status.estimate);
 }
 

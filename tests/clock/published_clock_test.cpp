@@ -67,6 +67,24 @@ TEST_F(PublishedClockTest, RecordLosesLockWhenItsBoundPassesTheBudget) {
   EXPECT_EQ(read_clock().state, ClockState::kHoldover);
 }
 
+TEST_F(PublishedClockTest, RadioLeavesItsRateToTransmitButStaysNearItsEstimate) {
+  const auto count_transmissions = [&](bool may_center, int update_count) {
+    int transmit_count = 0;
+    for (int index = 0; index < update_count; ++index) {
+      ClockTarget target = make_target({now, compute_true_time(now), true_rate_ppb}, {-500, 500},
+                                       {true_rate_ppb - 40, true_rate_ppb + 110}, limits);
+      target.may_center = may_center;
+      apply_target(target);
+      transmit_count += can_transmit(read_clock()) ? 1 : 0;
+      EXPECT_LT(std::abs(compute_error_ns()), 260);
+    }
+    return transmit_count;
+  };
+  EXPECT_EQ(count_transmissions(false, 40), 0);
+  EXPECT_EQ(count_transmissions(true, 40), 40);
+  EXPECT_LT(count_transmissions(true, 1000), 800);
+}
+
 TEST_F(PublishedClockTest, SlewEndsWithoutAnotherUpdate) {
   apply_target(make_target());
   true_offset = 1ms;
