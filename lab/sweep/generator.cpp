@@ -40,6 +40,11 @@ ScheduleProfile draw_profile(RandomChoices& random, const GeneratorOptions& opti
   return profile;
 }
 
+void draw_survey_cap(RandomChoices random, ScheduleProfile& profile) {
+  if (profile.floor_window_s && random.draw_bernoulli(0.25))
+    profile.survey_cap = random.draw_element({SurveyCap::kAboveFloor, SurveyCap::kAtFloor});
+}
+
 std::string draw_settings(RandomChoices& random, const ScheduleProfile& profile) {
   std::string text = fmt::format("seed = {}\n", random.draw_integer(1, 1'000'000'000));
   const auto draw_setting = [&](double probability, const char* key,
@@ -164,10 +169,7 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
     return result;
   }
   Schedule schedule{.profile = draw_profile(random, options, result.is_surveyed)};
-  RandomChoices cap_random(derive_seed(derive_seed(seed, index), 38));
-  if (result.is_surveyed && cap_random.draw_bernoulli(0.25))
-    schedule.profile.survey_cap =
-        cap_random.draw_element({SurveyCap::kAboveFloor, SurveyCap::kAtFloor});
+  draw_survey_cap(RandomChoices(derive_seed(derive_seed(seed, index), 38)), schedule.profile);
   const std::size_t depth = draw_topology(random, schedule);
   draw_timing(random, schedule, depth, options.breaks_limits);
   redraw_until(true, schedule, [&](Schedule& candidate) {

@@ -138,6 +138,21 @@ std::string draw_path_devices(RandomChoices& random, double ns_per_byte) {
   return text;
 }
 
+std::string draw_round_trip_keys(RandomChoices& random, const ScheduleProfile& profile,
+                                 double round_trip_ns, LinkExcess excess) {
+  round_trip_ns += excess.round_trip_ns > 0 || profile.limit_sign != 0
+                       ? excess.round_trip_ns
+                       : -random.draw_element({0, 20, 50, 50, 200, 1000});
+  std::string keys;
+  if (profile.survey_cap != SurveyCap::kNone) {
+    const double allowance_ns = random.draw_rounded({10, 2000});
+    keys = fmt::format(", cooling_allowance_ns = {}", allowance_ns);
+    if (profile.survey_cap == SurveyCap::kAtFloor && excess.round_trip_ns == 0)
+      round_trip_ns -= allowance_ns;
+  }
+  return keys + fmt::format(", min_round_trip_ns = {}", round_trip_ns);
+}
+
 }  // namespace
 
 std::string draw_reference(RandomChoices& random, const ScheduleProfile& profile,
@@ -208,18 +223,9 @@ std::string draw_link(RandomChoices& random, const ScheduleProfile& profile, Lin
       profile.floor_window_s ? random.draw_bernoulli(0.25) : !profile.is_commissioned;
   const bool is_capped = profile.survey_cap != SurveyCap::kNone;
   if (declares_round_trip || is_capped || excess.round_trip_ns > 0) {
-    double slack_ns = excess.round_trip_ns > 0 || profile.limit_sign != 0
-                          ? -excess.round_trip_ns
-                          : random.draw_element({0, 20, 50, 50, 200, 1000});
-    if (is_capped) {
-      const double allowance_ns = random.draw_rounded({10, 2000});
-      declared += fmt::format(", cooling_allowance_ns = {}", allowance_ns);
-      if (profile.survey_cap == SurveyCap::kAtFloor && excess.round_trip_ns == 0)
-        slack_ns += allowance_ns;
-    }
     const double padding_ns =
         profile.has_third_parties ? 0 : ns_per_byte * (kEventMessageSize - kBareEventMessageSize);
-    declared += fmt::format(", min_round_trip_ns = {}", 2 * (floor_ns + padding_ns) - slack_ns);
+    declared += draw_round_trip_keys(random, profile, 2 * (floor_ns + padding_ns), excess);
   }
   return fmt::format("{{ floor_ns = {}, asymmetry_ns = {}{}, declared = {{ {} }} }}", floor_ns,
                      asymmetry, impairments, declared);
