@@ -1,7 +1,9 @@
 """Plans, starts, surveys, commissions and reloads a live tree.
 
-The last line is JSON. The exit status is 0 if every node ends proven, no declaration is false, no
-lock is lost and the lab finds no violation. Run it through `./run bench fleet commission`.
+The last line is JSON. The exit status is 0 if every node without a capped survey above it ends
+proven, every capped survey takes back most of its allowance, no declaration is false, no lock is
+lost and the lab finds no violation.
+Run it through `./run bench fleet commission`.
 """
 
 import argparse
@@ -14,10 +16,12 @@ import subprocess
 import sys
 import time
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
+from synctree_fleet.classes import Table
 from synctree_fleet.installation import PREFIX, SYNCTREE_LAB
-from synctree_fleet.inventory import Node, parse_inventory
+from synctree_fleet.inventory import Node, collect_descendants, parse_inventory
 from synctree_fleet.lab_fleet import LabFleet, run_lab_fleet
 from synctree_fleet.node_requests import run_requests
 from synctree_fleet.plan import Plan, create_plan
@@ -88,8 +92,27 @@ def wait_for_count(plan: Plan, fleet: LabFleet, line_prefix: str, expected_count
     return count
 
 
+def iterate_parent_tables(plan: Plan) -> Iterator[tuple[str, Table]]:
+    for name in plan.inventory:
+        for parent in tomllib.loads(Path(plan.get_config_path(name)).read_text()).get("parent", []):
+            yield name, parent
+
+
+def list_capped_floors_ns(plan: Plan) -> dict[tuple[str, str], tuple[float, float]]:
+    """Returns the upper half of the range of each capped survey, by its node and parent."""
+    return {
+        (name, parent["name"]): (minimum_ns + allowance_ns / 2, minimum_ns + allowance_ns)
+        for name, parent in iterate_parent_tables(plan)
+        if (allowance_ns := parent.get("cooling_allowance_ns"))
+        for minimum_ns in [parent["min_round_trip_ns"]]
+    }
+
+
 def compute_slacks_ns(plan: Plan) -> list[float]:
-    """Returns true minus declared round trips. `simulate` draws the same links as `run`."""
+    """Returns true round trips less the caps or declarations.
+
+    `simulate` draws the same links as `run`.
+    """
     directory = plan.directory / "exact"
     command = [str(SYNCTREE_LAB), "simulate", f"{plan.directory}/scenario.toml", "--quiet"]
     command += ["--set=commissioned=true", "--set=round_trip_slack_ns=0", "--duration-s=90"]
@@ -98,9 +121,10 @@ def compute_slacks_ns(plan: Plan) -> list[float]:
     links = read_assumed_round_trips(directory / "nodes.log")
     true_round_trips_ns = {(node, parent): value_ns for _, node, parent, value_ns in links}
     return [
-        true_round_trips_ns[name, parent["name"]] - parent.get("min_round_trip_ns", 0)
-        for name in plan.inventory
-        for parent in tomllib.loads(Path(plan.get_config_path(name)).read_text()).get("parent", [])
+        true_round_trips_ns[name, parent["name"]]
+        - parent.get("min_round_trip_ns", 0)
+        - parent.get("cooling_allowance_ns", 0)
+        for name, parent in iterate_parent_tables(plan)
     ]
 
 
@@ -116,6 +140,7 @@ def main() -> int:
     parser.add_argument("--duration-s", type=int, default=960)
     parser.add_argument("--scrape-interval-s", type=int, default=30)
     parser.add_argument("--floor-window-s", type=int, help="replaces the windows of classes.toml")
+    parser.add_argument("--cooling-kelvin", type=float, default=20, help="as for plan")
     parser.add_argument("--max-radio-processes", type=int, default=0, help="the scenario key")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     arguments = parser.parse_args()
@@ -123,6 +148,7 @@ def main() -> int:
     directory.mkdir(parents=True)
     (directory / "inventory.csv").write_text(format_inventory(arguments.relays, arguments.radios))
     plan = create_plan(directory / "inventory.csv", SOURCE_DIRECTORY / "classes.toml", directory)
+    plan.state.cooling_kelvin = arguments.cooling_kelvin
     if arguments.floor_window_s:
         for link in plan.classes.document["link"].values():
             link["declared"]["floor_window_s"] = arguments.floor_window_s
@@ -149,11 +175,23 @@ def main() -> int:
         result["commission_status"] = subprocess.call(command)
         result["applied_s"] = round(time.monotonic() - start_s)
         query = 'synctree_assurance_info{assurance="proven"}'
-        result["unproven_count"] = node_count - wait_for_count(plan, fleet, query, node_count)
+        capped_floors_ns = list_capped_floors_ns(plan)
+        capped_names = {name for name, _ in capped_floors_ns}
+        proven_count = node_count - len(collect_descendants(plan.inventory, capped_names))
+        result["unproven_count"] = max(0, proven_count - wait_for_count(plan, fleet, query, proven_count))
         result["proven_s"] = round(time.monotonic() - start_s)
         print(json.dumps(result), flush=True)
         while fleet.lab.poll() is None and time.monotonic() < start_s + arguments.duration_s - 10:
             time.sleep(1)
+        floors = fleet.client.query_vector(
+            "synctree_source_assumed_round_trip_seconds", time.time()
+        )
+        result["capped_link_count"] = len(capped_floors_ns)
+        result["outside_cap_count"] = sum(
+            not limits_ns[0] <= 1e9 * value_s <= limits_ns[1] + 1
+            for labels, value_s in floors
+            if (limits_ns := capped_floors_ns.get((labels["node"], labels["name"])))
+        )
         # The lab's shutdown would add losses.
         result["lock_loss_count"] = count_lock_losses(plan) - result["earlier_lock_loss_count"]
         result["lab_status"] = fleet.lab.wait()
@@ -162,7 +200,8 @@ def main() -> int:
     result["median_slack_ns"] = round(statistics.median(slacks_ns))
     result["max_slack_ns"] = round(max(slacks_ns))
     print(json.dumps(result))
-    counts = [result[f"{name}_count"] for name in ("unproven", "lock_loss", "false_declaration")]
+    names = ("unproven", "outside_cap", "lock_loss", "false_declaration")
+    counts = [result[f"{name}_count"] for name in names]
     return 1 if any(counts) or result["commission_status"] else int(result["lab_status"])
 
 

@@ -6,6 +6,7 @@ import statistics
 from collections import defaultdict
 
 from .budget import FIBRE_DELAY_PPM_PER_KELVIN, MAX_COOLING_KELVIN
+from .capped_survey import select_capped_surveys
 from .commissioning_state import make_address_key, make_link_key
 from .declarations import Declarations
 from .files import InputError
@@ -25,6 +26,7 @@ from .premises import (
 )
 from .processes import count_processes, run_forked
 from .prometheus_reader import PrometheusReader
+from .routing import Router
 from .running_fleet import RunningFleet, RunningLink
 from .step import StepSelector
 from .text_format import format_count, format_names, truncate_lines
@@ -357,6 +359,11 @@ def commission_fleet(
     refuted_names = {name for name, node in fleet.items() if node.has_refuted_link}
     notices += reconcile_calibrations(plan, refuted_names)
     commissioner.update_calibrations()
+    capped = select_capped_surveys(plan.inventory, Router(plan.inventory, commissioner.model))
+    plan.state.capped_nodes = dict.fromkeys(
+        sorted(plan.inventory[name].address for name in capped.node_names), True
+    )
+    notices += [capped.format_notice()] if capped.node_names else []
     write_plan(plan)
     print(*notices, commissioner.format_summary(), sep="\n", flush=True)
     needs_attention = (

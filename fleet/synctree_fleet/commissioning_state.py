@@ -49,6 +49,8 @@ class CommissioningState:
 
     # By address. The premises under which every other record holds.
     premises: MutableMapping[str, Table] = field(default_factory=dict)
+    # Since version 4. The nodes whose commissioned links keep a capped survey.
+    capped_nodes: dict[str, bool] = field(default_factory=dict)
     # When `apply` last changed the node. A scrape from before then is outdated.
     install_times_s: dict[str, float] = field(default_factory=dict)
     # The `ConfigDigest` that `apply` installed on a daemon of 0.7.0, which exports none.

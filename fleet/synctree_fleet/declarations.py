@@ -2,6 +2,7 @@
 
 import math
 
+from .capped_survey import can_cap_surveys
 from .classes import Table
 from .commissioning_state import make_address_key, make_link_key
 from .inventory import Node, can_route_change
@@ -13,7 +14,7 @@ DEFAULT_PATH_LIMITS = {"max_correction_error_ppm": 200, "delay_asymmetry_ns": 0}
 PATH_LIMIT_KEYS = (
     *DEFAULT_PATH_LIMITS,
     *("max_asymmetry_ns", "max_asymmetry_change_ns", "min_round_trip_ns", "floor_window_s"),
-    "max_round_trip_change_ns",
+    *("max_round_trip_change_ns", "cooling_allowance_ns"),
 )
 
 
@@ -25,6 +26,8 @@ def list_withdrawn_keys(old_limits: Table, new_limits: Table) -> list[str]:
     """Returns the keys of `old_limits` whose values do not follow from `new_limits`."""
 
     def is_withdrawn(key: str) -> bool:
+        if key == "cooling_allowance_ns":  # It only restricts a survey.
+            return False
         if key.startswith("min_"):
             return new_limits.get(key, 0) < old_limits[key]
         if key.startswith("max_") or key.endswith("window_s"):
@@ -102,7 +105,12 @@ class Declarations:
         if math.floor(class_minimum_ns) <= surveyed_ns:
             limits["min_round_trip_ns"] = max(limits["min_round_trip_ns"], class_minimum_ns)
         # Only a survey shows whether a calibration is of the recorded route or of a longer one.
-        if not can_route_change(node, parent) and key not in self.state.lengthened_links:
+        if can_route_change(node, parent) or key in self.state.lengthened_links:
+            return limits
+        allowance_ns = surveyed_ns - limits["min_round_trip_ns"]
+        if node.address in self.state.capped_nodes and can_cap_surveys(node) and allowance_ns > 0:
+            limits["cooling_allowance_ns"] = allowance_ns
+        else:
             del limits["floor_window_s"]
         return limits
 

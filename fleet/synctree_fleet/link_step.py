@@ -37,6 +37,7 @@ def restarts_link(link: RunningLink, table: Table) -> bool:
             changed_keys.discard("min_round_trip_ns")
         if "floor_window_s" not in old.keys() & new.keys():
             changed_keys.discard("floor_window_s")
+        changed_keys.discard("cooling_allowance_ns")
         key = "max_round_trip_change_ns"
         if new.get(key, math.inf) <= old.get(key, math.inf):
             changed_keys.discard(key)

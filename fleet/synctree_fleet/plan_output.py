@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 import tomli_w
 
 from .analysis import Analysis
+from .capped_survey import select_capped_surveys
 from .classes import Table, list_trace_tables
 from .config_files import iterate_configs, write_outdated_configs
 from .declarations import Declarations
@@ -129,9 +130,10 @@ def write_report(plan: Plan, ring: KeyRing | None, transaction: Transaction) -> 
 
 
 def write_scenario(plan: Plan, document: Table, transaction: Transaction) -> None:
-    routes = Router(plan.inventory, plan.create_budget_model()).routes
-    depth = 1 + max((len(route.path) for route in routes.values()), default=0)
-    transaction.write_file("scenario.toml", format_scenario(plan, document, depth))
+    router = Router(plan.inventory, plan.create_budget_model())
+    depth = 1 + max((len(route.path) for route in router.routes.values()), default=0)
+    capped_names = select_capped_surveys(plan.inventory, router).node_names
+    transaction.write_file("scenario.toml", format_scenario(plan, document, depth, capped_names))
 
 
 def run_writers(

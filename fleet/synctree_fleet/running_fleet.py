@@ -201,5 +201,10 @@ def parse_node(address: str, time_s: float, samples: Iterable[Sample]) -> Runnin
                 owner_link.options |= extract_link_options(options)
         elif owner := links.get(labels["name"]) if "name" in labels else node:
             owner.measurement[key] = round(value * 1e9, 3) if key.endswith("_ns") else value
+    for link in links.values():
+        # A capped survey shows no longer route, so the link counts as one without a window.
+        if "cooling_allowance_ns" in link.limits:
+            link.measurement.pop("window_s", None)
+            link.measurement.pop("surveyed_ns", None)
     is_complete = "state" in node.measurement and all(link.limits for link in links.values())
     return node if is_complete and node.limits else None

@@ -26,6 +26,7 @@ DERIVED_KEYS = {
     for key in (
         *("max_asymmetry_ns", "max_asymmetry_change_ns", "delay_asymmetry_ns", "floor_window_s"),
         *("min_round_trip_ns", "max_round_trip_change_ns", "max_correction_error_ppm"),
+        "cooling_allowance_ns",
     )
 }
 # The keys that the plan computes with, before synctreed has validated them.

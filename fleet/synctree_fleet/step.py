@@ -17,8 +17,12 @@ from .node_config import ConfigBuilder, set_edit_time
 from .running_fleet import MEASURING_CONDITIONS, RunningNode
 from .text_format import format_names
 
-# Release 0.7.0 rejects this key, limits_edit_time_ms and reference.healthy_holdover_ns.
-STABLE_ROUTE_KEY = "max_round_trip_change_ns"
+
+def remove_unreleased_path_keys(table: Table) -> None:
+    """Release 0.7.0 rejects these, limits_edit_time_ms and reference.healthy_holdover_ns."""
+    table.pop("max_round_trip_change_ns", None)
+    if table.pop("cooling_allowance_ns", None):
+        del table["floor_window_s"]
 
 
 @dataclass
@@ -122,7 +126,7 @@ class StepSelector:
         if not self.is_released_daemon(name):
             return set_edit_time(config, edit_time_ms)
         for table in config.get("parent", ()):
-            table.pop(STABLE_ROUTE_KEY, None)
+            remove_unreleased_path_keys(table)
         if "healthy_holdover_ns" in config.get("reference", ()):
             config["reference"] = config["reference"].copy()
             del config["reference"]["healthy_holdover_ns"]
@@ -298,7 +302,7 @@ class StepSelector:
             return links, False
         if not running.digest:
             for table in links.tables.values():
-                table.pop(STABLE_ROUTE_KEY, None)
+                remove_unreleased_path_keys(table)
         keys = running.list_withdrawn_keys(node, self.declarations)
         is_correction = any(key.startswith("max_") for key in keys) or any(
             map(links.corrects_limit, links.parents.keys() & links.links.keys())

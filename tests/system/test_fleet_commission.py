@@ -22,6 +22,8 @@ CLASSES = SAMPLE_CLASSES.read_text().replace(
     "= 100, floor", "= 100, max_asymmetry_change_ns = 5, floor"
 )
 DECLARED, SURVEYING = (499_920, None), (None, 60)
+# With kernel timestamps, the predicted bounds need a capped survey.
+CAPPED = (499_920, 60)
 SHORTER_SOURCE = SURVEYED_SOURCE | {
     "round_trip_to_declare_seconds": 400_000e-9,
     "round_trip_floor_seconds": 400_100e-9,
@@ -336,7 +338,7 @@ def test_suspended_survey_is_not_recorded_again_before_its_interface_is_unbound(
     fleet = RecordedFleet(network, INVENTORY, classes)
     fleet.configs["dual"]["network"]["interface"] = "eth3"
     fleet.roll_out(condition="false", expected_status=1)
-    assert fleet.read_limits("dual") == [DECLARED] * 2
+    assert fleet.read_limits("dual") == [CAPPED] * 2
     fleet.run_plan(INVENTORY.replace("eth1", ""), classes)
     assert "rests on a withdrawn interface" in fleet.roll_out(expected_status=1)
     assert fleet.read_limits("assisted") == [SURVEYING]
@@ -363,7 +365,7 @@ def test_survey_of_an_unplanned_interface_is_declared_only_with_that_interface(n
     fleet.roll_out()
     fleet.run_plan(INVENTORY, classes)
     assert read_config(fleet.directory, name)["network"].get("interface") == "eth3"
-    assert fleet.read_limits("dual") == [DECLARED] * 2
+    assert fleet.read_limits("dual") == [CAPPED] * 2
     del fleet.configs[name]["network"]["interface"]
     fleet.roll_out(expected_status=1)
     assert "interface" not in read_config(fleet.directory, name)["network"]

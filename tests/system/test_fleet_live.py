@@ -42,12 +42,17 @@ def test_planned_configurations_lock_with_authentication(network):
     run_command(SYNCTREECTL, "--config", paths["radio"], "wait-locked")
 
 
-def test_commissioning_a_live_tree_ends_proven_without_a_loss_of_lock(tmp_path):
+@pytest.mark.parametrize("cooling_kelvin", [20, 200], ids=["proven", "capped"])
+def test_commissioning_a_live_tree_keeps_the_lock(tmp_path, cooling_kelvin):
     options = ["--relays=2", "--radios=4", "--duration-s=180", "--scrape-interval-s=2"]
+    options.append(f"--cooling-kelvin={cooling_kelvin}")
     command = [SOURCE_DIRECTORY / "bench/fleet/run", "commission", f"--output={tmp_path}/tree"]
     output = run_command(*command, *options, "--floor-window-s=20", timeout_s=400).stdout
     assert "Commissioned 9 of 9 surveyed links." in output
-    assert json.loads(output.splitlines()[-1])["max_slack_ns"] < 1000
+    result = json.loads(output.splitlines()[-1])
+    is_capped = cooling_kelvin == 200
+    assert (result["capped_link_count"] > 0) == ("keep a capped survey" in output) == is_capped
+    assert result["max_slack_ns"] < (2000 if is_capped else 1000)
 
 
 def test_killed_apply_resumes_each_kind_of_change_without_a_loss_of_lock(tmp_path):
