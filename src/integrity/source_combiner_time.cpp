@@ -60,8 +60,8 @@ void SourceCombiner::calibrate_links(const SourceBound* active, const TimeSet& s
     if (source != active && !may_be_descendant && source->is_answering_ && source->is_truechimer())
       source->link_->calibrate(source->served_.time, active->get_set().value(),
                                active->list_source_keys());
-    // After a restart or a gap, the node's own set is the only evidence of the route.
-    if (source == active && source->is_truechimer() && !source->link_->find_route_calibration()) {
+    // After a restart, a gap or the loss of another source, the node's set is the best evidence.
+    if (source == active && source->is_truechimer()) {
       SourceKeys keys;
       for (const SourceBound* other : sources_) keys.merge(other->list_source_keys());
       source->link_->verify_route(source->served_.time, served_set, keys);

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "path/link_bound.hpp"
+#include "path/route_proof_rate.hpp"
 
 namespace synctree {
 namespace {
@@ -22,6 +23,17 @@ Interval compute_time_difference_ns(const TimeSet& parent, RemoteTime remote_tim
 }
 
 }  // namespace
+
+bool needs_frequent_route_proofs(const LinkBound& link) {
+  const Calibration* const calibration = link.get_calibration();
+  if (calibration == nullptr || calibration->is_route_stable()) return false;
+  const std::optional<RouteCalibration> route = calibration->find_route(link.get_floor_ns());
+  const std::optional<LinkSet> set = link.compute_set(link.get_exchange_time());
+  // No rate restores a set that has grown toward that of an uncalibrated link.
+  return route && set && set->get_radius_ns() < link.get_floor_ns() / 4 &&
+         4 * route->queueing_ns > kMinRouteToleranceNs &&
+         compute_growth_ns(set->get_limits(), to_seconds(kHorizon)) > kMinRouteToleranceNs;
+}
 
 std::optional<RouteCalibration> LinkBound::find_stable_route() const {
   if (!calibration_ || !calibration_->is_route_stable()) return std::nullopt;
@@ -131,6 +143,8 @@ void LinkBound::calibrate(const TimeSet& parent, const TimeSet& independent,
 void LinkBound::prove_delays(const TimeSet& parent, const TimeSet& local,
                              const SourceKeys& source_keys, PerDirection<double> max_limits_ns) {
   if (find_stable_route()) return;
+  if (const std::optional<RouteCalibration> route = find_route_calibration())
+    max_limits_ns = route->min_delay_ns;
   const auto get_limit_ns = [&](Direction direction) {
     return route_ ? route_->tracker.find_min_delay_ns(direction) : std::nullopt;
   };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "path/route_proof_rate.hpp"
+
 namespace synctree {
 namespace {
 
@@ -33,6 +35,12 @@ double compute_survey_rate(const Candidate& source, bool is_needed, bool is_rela
       to_seconds(survey->get_window()) * kMaxSurveyRateHz >= kSurveyExchangeCount;
   const double max_rate_hz = is_relay && fills_window ? kMaxRelaySurveyRateHz : kMaxSurveyRateHz;
   return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), max_rate_hz) : 0;
+}
+
+double compute_proof_rate(const Candidate& source) {
+  const auto& link = source.get_bound().get_link();
+  if (!link || !source.is_answering()) return 0;
+  return needs_frequent_route_proofs(*link) ? 128 : 0;
 }
 
 bool has_survey(const Candidate& source) {
@@ -79,6 +87,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
     }
     rate_hz = std::max(
         rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget(), is_relay));
+    if (is_primary && !follows_reference) rate_hz = std::max(rate_hz, compute_proof_rate(primary));
     max_rate_hz_ = std::max(max_rate_hz_, rate_hz);
     session.set_acquiring(is_primary && source->get_condition() != SourceCondition::kUsable);
     session.send_requests(
