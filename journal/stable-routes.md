@@ -80,3 +80,23 @@ The oracle's new asymmetry after a gap is therefore a correction. It keeps the o
 It ignores that assumption 8 excludes reroutes below the tolerance, so it can excuse a miss that is within 2 µs of the budget.
 
 `run`, eight crystals with gamma(2, 1,500 ns) jitter that restart in an outage: all lock with the key, none without it, and one in 0.7.0.
+
+## More proofs on a jittery link
+
+The oracle was right about steady jitter: a sound node can lock, with more packets. A limit is lost for good in one gap between proofs, so a controller that waits for a wide bound is too late.
+A node that follows a changeable calibrated route therefore asks for 128 Hz at once, if one packet in eight is over 125 ns from the floor and the oscillators can gain 500 ns in a horizon.
+
+Runs that stay locked (`simulate`), with `jitter-on-changeable-route.toml` for 400 or 600 s, from seed 11. Each change is on top of the one to its left.
+
+| Oscillator, jitter | Before | 64 Hz within the budget, from 250 ns | 128 Hz from 125 ns; the node's set proves too |
+|---|---|---|---|
+| Crystal, exponential 1,500 ns | 0 of 3 | 2 of 3 | 4 of 4 |
+| Crystal, gamma(2, 1,500 ns) | 0 of 3 | 2 of 3 | 4 of 4 |
+| 5 ppb/s, four switches at 60% with 12 µs frames | 0 of 3 | 3 of 3 | 4 of 4 |
+| Crystal, the same | 0 of 3 | 0 of 3 | 1 of 4 |
+| Crystal, four switches at 70% with 1.2 µs frames | 0 of 3 | 0 of 3 | 2 of 4 |
+
+- A constant 64 Hz lost the last two rows, and a constant 128 Hz kept them on every seed. What remains is the start of the outage, when the link's set is that of 16 Hz.
+- Keeping the rate beyond the budget, until the set is a quarter of the round trip, gave no further lock.
+- The node's own set had proved delays only after the calibration was lost. Just after the receiver's loss it is ten times narrower than the link's, so it now always does, capped at the calibration as an independent source is.
+- The cost is eight times the packets for such a node, only in an outage. A declared stable route needs none of it.

@@ -9,6 +9,8 @@ Run it through `./run bench fleet commission`.
 import argparse
 import contextlib
 import json
+import math
+import re
 import shlex
 import shutil
 import statistics
@@ -33,6 +35,7 @@ from survey_slack import read_assumed_round_trips
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 RELAY_FAN_OUT = 6
 RADIOS_PER_STANDBY = 4
+FLOOR_LINE = re.compile(r'\nsynctree_source_assumed_round_trip_seconds\{name="(.*?)".* (\S+)')
 
 
 def format_inventory(relay_count: int, radio_count: int) -> str:
@@ -70,17 +73,31 @@ def adopt_lab_settings(plan: Plan, run_directory: Path) -> None:
     write_plan(plan)
 
 
-def count_series(plan: Plan, line_prefix: str) -> int:
+def scrape_nodes(plan: Plan) -> dict[str, str]:
     """Scrapes every node, so that the result does not depend on the reports."""
-    counts = []
+    texts = {}
 
     async def scrape_node(node: Node) -> None:
         with contextlib.suppress(OSError):
-            text = await fetch_metrics(*plan.get_metrics_endpoint(node), SCRAPE_TIMEOUT_S)
-            counts.append(text.count(f"\n{line_prefix}"))
+            endpoint = plan.get_metrics_endpoint(node)
+            texts[node.name] = await fetch_metrics(*endpoint, SCRAPE_TIMEOUT_S)
 
     run_requests(scrape_node, plan.inventory.values())
-    return sum(counts)
+    return texts
+
+
+def count_series(plan: Plan, line_prefix: str) -> int:
+    return sum(text.count(f"\n{line_prefix}") for text in scrape_nodes(plan).values())
+
+
+def count_floors(plan: Plan, ranges_ns: dict[tuple[str, str], tuple[float, float]]) -> int:
+    """Returns how many links, by their node and parent, have a floor within their range."""
+    return sum(
+        low_ns <= 1e9 * float(value_s) <= high_ns + 1
+        for name, text in scrape_nodes(plan).items()
+        for parent_name, value_s in FLOOR_LINE.findall(text)
+        for low_ns, high_ns in [ranges_ns.get((name, parent_name), (math.inf, 0))]
+    )
 
 
 def wait_for_count(plan: Plan, fleet: LabFleet, line_prefix: str, expected_count: int) -> int:
@@ -178,20 +195,15 @@ def main() -> int:
         capped_floors_ns = list_capped_floors_ns(plan)
         capped_names = {name for name, _ in capped_floors_ns}
         proven_count = node_count - len(collect_descendants(plan.inventory, capped_names))
-        result["unproven_count"] = max(0, proven_count - wait_for_count(plan, fleet, query, proven_count))
+        result["unproven_count"] = max(
+            0, proven_count - wait_for_count(plan, fleet, query, proven_count)
+        )
         result["proven_s"] = round(time.monotonic() - start_s)
         print(json.dumps(result), flush=True)
         while fleet.lab.poll() is None and time.monotonic() < start_s + arguments.duration_s - 10:
             time.sleep(1)
-        floors = fleet.client.query_vector(
-            "synctree_source_assumed_round_trip_seconds", time.time()
-        )
         result["capped_link_count"] = len(capped_floors_ns)
-        result["outside_cap_count"] = sum(
-            not limits_ns[0] <= 1e9 * value_s <= limits_ns[1] + 1
-            for labels, value_s in floors
-            if (limits_ns := capped_floors_ns.get((labels["node"], labels["name"])))
-        )
+        result["outside_cap_count"] = len(capped_floors_ns) - count_floors(plan, capped_floors_ns)
         # The lab's shutdown would add losses.
         result["lock_loss_count"] = count_lock_losses(plan) - result["earlier_lock_loss_count"]
         result["lab_status"] = fleet.lab.wait()

@@ -29,9 +29,7 @@ bool needs_frequent_route_proofs(const LinkBound& link) {
   if (calibration == nullptr || calibration->is_route_stable()) return false;
   const std::optional<RouteCalibration> route = calibration->find_route(link.get_floor_ns());
   const std::optional<LinkSet> set = link.compute_set(link.get_exchange_time());
-  // No rate restores a set that has grown toward that of an uncalibrated link.
-  return route && set && set->get_radius_ns() < link.get_floor_ns() / 4 &&
-         4 * route->queueing_ns > kMinRouteToleranceNs &&
+  return route && set && 4 * route->queueing_ns > kMinRouteToleranceNs &&
          compute_growth_ns(set->get_limits(), to_seconds(kHorizon)) > kMinRouteToleranceNs;
 }
 

@@ -38,9 +38,10 @@ double compute_survey_rate(const Candidate& source, bool is_needed, bool is_rela
 }
 
 double compute_proof_rate(const Candidate& source) {
+  constexpr double kProofRateHz = 128;
   const auto& link = source.get_bound().get_link();
-  if (!link || !source.is_answering()) return 0;
-  return needs_frequent_route_proofs(*link) ? 128 : 0;
+  if (!link || !source.is_answering() || !source.is_within_budget()) return 0;
+  return needs_frequent_route_proofs(*link) ? kProofRateHz : 0;
 }
 
 bool has_survey(const Candidate& source) {

@@ -1,0 +1,44 @@
+# The capped survey
+
+## Problem
+
+`commission` subtracts 160 ppm of each round trip for cooling, and half of that adds to the bound at every hop. On cold-front, that left the radio never usable.
+Packets limit a floor only from above, so no proof can take the allowance back.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the whole survey, as on a route that can change | A queue that outlasts the window raises the floor by its whole delay |
+| A [floor from high ranks](high-rank-survey.md) | It addresses only the other 81 ns, and is unsound or gains nothing |
+| **Cap the survey at the commissioned round trip** | Chosen. The bound can be false only if the link has cooled and the survey fails, and then by half of the cooling |
+
+On cold-front with 81 ns and 160 ppm of slack at 16 and 32 Hz (`simulate`, seeds 1 and 2), the median bound is 1,640 ns with the cap and 1,635 with the whole survey. So the cap costs nothing.
+
+## Decisions
+
+- The key is the allowance, not the cap. A lower `min_round_trip_ns` then lowers the cap too.
+- No result rests on the key, so adding, changing or removing it revokes nothing and restarts no link.
+- The cap is inside the survey, not on its result. A cap on the result would still follow a long queue as a longer route, refute that at the queue's end and restart the link's set.
+- At its cap, a survey asks for no higher rate.
+- The estimator and the fleet treat a capped link as one without a window, because it cannot show a longer route.
+- The fleet caps from the radio upward, and stops when the predicted bound fits. A cap near the root would make the most radios `surveyed`.
+  The prediction is of the peak, so on carrier at 1% of its radios it selects all 400 relays and 441 of 525 radios.
+- `commission` decides and stores the selection. If `plan` did, one edited row could change the configurations of a whole chain.
+
+## Miss rate
+
+`survey-benchmark --count 4 --duration-s 10800 --timestamps biased --cooling-ns 160`, in virtual time: 20 kinds of jitter, with asymmetry and timestamp errors at their limits.
+
+| The link cools by its whole allowance, with | Links of 80 whose set excluded the truth | Worst excess | Highest share of the time |
+|---|---|---|---|
+| No queue | 0 | | |
+| A queue of six windows in each hour | 53 | 79 ns | 14% |
+
+A link that has not cooled cannot miss. A quarter of the sweep's surveyed schedules have caps: half on links that have cooled by the allowance, and half with queues of up to six windows
+on links that warm and cool back to the cap. `sweep --count 600 --seed 3801 --links surveyed` had no unsafe schedule.
+
+## What stops a faster surveyed start
+
+On chain-9 (`simulate`, three seeds), all nine surveys end at 121 s, one second after the least possible time. The radio locks at 148 to 155 s.
+A floor applies only to later samples, so each link then waits for the end of a burst, and narrows its rate from there. Earlier samples cannot be used: the route may have lengthened within the window.
