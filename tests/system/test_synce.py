@@ -1,5 +1,6 @@
 """A frequency reference: the feeder, the daemon, and the lab's networks on SyncE."""
 
+import math
 import socketserver
 import struct
 import threading
@@ -23,7 +24,14 @@ def encode_item(item_type, value=b""):
     return struct.pack("HH", item_type, len(value)) + value
 
 
+class Synce4lServer(socketserver.UnixStreamServer):
+    level = PRC
+    max_reply_size = 256
+
+
 class Synce4lHandler(socketserver.BaseRequestHandler):
+    server: Synce4lServer
+
     def handle(self):
         device = encode_item(DEVICE_NAME, b"synce1")
         if self.request.recv(256) == device + encode_item(QUALITY_LEVEL) + encode_item(END):
@@ -35,10 +43,7 @@ class Synce4lHandler(socketserver.BaseRequestHandler):
 
 @pytest.fixture
 def synce4l(network):
-    with socketserver.UnixStreamServer(
-        str(network.directory / "synce4l"), Synce4lHandler
-    ) as server:
-        server.level, server.max_reply_size = PRC, 256
+    with Synce4lServer(str(network.directory / "synce4l"), Synce4lHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield server
         server.shutdown()
@@ -110,7 +115,7 @@ def test_node_that_cannot_use_a_reference_is_refused(request, role, expected_tex
 
 def test_radios_transmit_for_four_hours_without_a_parent(tmp_path):
     simulate_scenario("synce/holdover.toml", tmp_path, "--trace", "radio")
-    assert max(row.bound_ns for row in read_trace(tmp_path) if row.time_s > 300) < 1500
+    assert max(row.bound_ns or math.inf for row in read_trace(tmp_path) if row.time_s > 300) < 1500
 
 
 def test_radio_transmits_through_a_cold_front(tmp_path):
@@ -141,6 +146,7 @@ def test_live_holdover_continues_through_a_crash_a_pause_and_a_loss(tmp_path):
     keys = dict(duration_s=45, warmup_s=12, node=nodes, oscillator=classes, event=events)
     run_lab("run", write_scenario(tmp_path, **keys), tmp_path, "--trace", "*")
     last_rows = {row.node: row for row in read_trace(tmp_path)}
-    assert max(last_rows[name].bound_ns for name in ("crashed", "paused")) < 500
-    assert 1000 < abs(last_rows["lost"].error_ns) < last_rows["lost"].bound_ns
-    assert last_rows["plain"].bound_ns > 2000
+    bounds_ns = {name: row.bound_ns or math.nan for name, row in last_rows.items()}
+    assert bounds_ns["crashed"] < 500 and bounds_ns["paused"] < 500
+    assert 1000 < abs(last_rows["lost"].error_ns) < bounds_ns["lost"]
+    assert bounds_ns["plain"] > 2000
