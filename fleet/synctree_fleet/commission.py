@@ -1,9 +1,9 @@
 """Turns the running nodes' surveys into declarations, and finds links whose route has changed."""
 
-import functools
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter
+from typing import Any
 
 from .budget import FIBRE_DELAY_PPM_PER_KELVIN, MAX_COOLING_KELVIN
 from .capped_survey import select_capped_surveys
@@ -24,7 +24,7 @@ from .premises import (
     reconcile_calibrations,
     reconcile_records,
 )
-from .processes import count_processes, run_forked
+from .processes import map_shares
 from .prometheus_reader import PrometheusReader
 from .routing import Router
 from .running_fleet import RunningFleet, RunningLink
@@ -42,10 +42,7 @@ class Commissioner:
         self.accepts_longer_routes = accepts_longer_routes
         self.declarations = Declarations(plan)
         self.model = self.declarations.model
-        self.withdrawn_keys = {
-            name: set(running.list_withdrawn_keys(plan.inventory[name], self.declarations))
-            for name, running in fleet.items()
-        }
+        self.withdrawn_keys: dict[str, set[str]] = {}
         self.route_changes: list[str] = []
         self.longer_link_keys: set[str] = set()
         self.missing_surveys: list[str] = []
@@ -53,7 +50,14 @@ class Commissioner:
         self.unverified_calibration_names: set[str] = set()
         self.outdated_calibration_names: set[str] = set()
         self.margins_ns: list[float] = []
-        self.link_counts: dict[bool, int] = defaultdict(int)  # By whether it is commissioned.
+        self.link_counts: Counter[bool] = Counter()  # By whether it is commissioned.
+
+    def get_withdrawn_keys(self, node: Node) -> set[str]:
+        """Returns those of a running node's limits, other than path limits."""
+        if node.name not in self.withdrawn_keys:
+            keys = self.fleet[node.name].list_withdrawn_keys(node, self.declarations)
+            self.withdrawn_keys[node.name] = set(keys)
+        return self.withdrawn_keys[node.name]
 
     def find_link(self, node: Node, parent: Node) -> RunningLink | None:
         running = self.fleet.get(node.name)
@@ -147,7 +151,7 @@ class Commissioner:
         if parent.name not in self.fleet:
             return f"{parent.name} has no metrics, so its limits are unknown"
         class_limits = self.declarations.get_class_limits(node, parent)
-        keys = self.withdrawn_keys[node.name] | self.withdrawn_keys.get(parent.name, set())
+        keys = self.get_withdrawn_keys(node) | self.get_withdrawn_keys(parent)
         keys |= set(link.list_withdrawn_keys(class_limits))
         # The value to declare is the higher of the survey and the running declaration.
         running_ns = link.limits.get("min_round_trip_ns", 0)
@@ -206,6 +210,25 @@ class Commissioner:
                 "survey is complete"
             )
 
+    def update_share(self, nodes: list[Node]) -> tuple[Any, ...]:
+        """Returns the changes in a forked process. A link changes only its own records."""
+        old_records = self.state.copy_link_records()
+        for node, parent in iterate_links(self.plan.inventory, nodes):
+            self.update_link(node, parent)
+        lists = self.route_changes, self.missing_surveys, self.margins_ns
+        changes = self.state.compare_link_records(old_records)
+        return changes, self.link_counts, self.longer_link_keys, *lists
+
+    def update_links(self) -> None:
+        for result in map_shares(self.update_share, list(self.plan.inventory.values())):
+            changes, link_counts, longer_keys, route_changes, missing_surveys, margins_ns = result
+            self.state.apply_link_changes(changes)
+            self.link_counts += link_counts
+            self.longer_link_keys |= longer_keys
+            self.route_changes += route_changes
+            self.missing_surveys += missing_surveys
+            self.margins_ns += margins_ns
+
     def update_calibration(
         self, node: Node, parent: Node, link: RunningLink, is_verified: bool
     ) -> None:
@@ -256,7 +279,7 @@ class Commissioner:
         parents = {
             parent.address: parent for parent in map(self.plan.inventory.__getitem__, node.parents)
         }
-        return not self.withdrawn_keys[node.name] and all(
+        return not self.get_withdrawn_keys(node) and all(
             address in parents
             and not link.list_withdrawn_keys(
                 self.declarations.get_path_limits(node, parents[address])
@@ -319,19 +342,16 @@ class Commissioner:
 
 def report_pending_nodes(view: NetworkView) -> bool:
     """Returns false if a node runs with a withdrawn limit."""
-    selector, all_names = StepSelector(view), list(view.inventory)
+    selector, nodes = StepSelector(view), view.nodes
 
-    def check_nodes(start_index: int) -> tuple[int, bool]:
-        names = all_names[start_index : start_index + share_size]
+    def check_nodes(names: list[str]) -> tuple[int, bool]:
         names = [name for name in names if not selector.runs_plan(name)]
         current_names = [
-            name for name in names if name in view.nodes and not view.nodes[name].precedes_reload
+            name for name in names if name in nodes and not nodes[name].precedes_reload
         ]
         return len(names), any(map(selector.has_withdrawn_limit, current_names))
 
-    share_size = -(-len(all_names) // count_processes(len(all_names)))
-    indices = range(0, len(all_names), share_size)
-    results = run_forked([functools.partial(check_nodes, index) for index in indices])
+    results = map_shares(check_nodes, list(view.inventory))
     print(f"{sum(count for count, _ in results):,} pending for apply.")
     return not any(is_withdrawn for _, is_withdrawn in results)
 
@@ -354,8 +374,7 @@ def commission_fleet(
     notices += reconcile_records(plan)
     plan.state.premises = plan.state.premises or compute_premises(plan)
     commissioner = Commissioner(plan, fleet, accepts_longer_routes)
-    for node, parent in iterate_links(plan.inventory):
-        commissioner.update_link(node, parent)
+    commissioner.update_links()
     refuted_names = {name for name, node in fleet.items() if node.has_refuted_link}
     notices += reconcile_calibrations(plan, refuted_names)
     commissioner.update_calibrations()

@@ -17,6 +17,12 @@ from .transaction import Transaction, get_committed_path
 STATE_NAME = "commissioning.json"
 STATE_VERSION = 4
 TEXT_PREMISE_KEYS = ("name", "timestamping", "interface")
+# The members that `remove_link` clears.
+LINK_RECORD_NAMES = """calibrations calibrated_round_trips_ns surveyed_round_trips_ns
+lowest_round_trips_ns suspended_links survey_premises lengthened_links""".split()
+
+# For each of those: the removed keys, and the new values.
+LinkChanges = dict[str, tuple[set[str], Table]]
 
 
 @dataclass
@@ -80,12 +86,26 @@ class CommissioningState:
         self.calibrated_round_trips_ns.pop(key, None)
 
     def remove_link(self, key: str) -> None:
-        self.remove_calibration(key)
-        self.surveyed_round_trips_ns.pop(key, None)
-        self.lowest_round_trips_ns.pop(key, None)
-        self.suspended_links.pop(key, None)
-        self.survey_premises.pop(key, None)
-        self.lengthened_links.pop(key, None)
+        for name in LINK_RECORD_NAMES:
+            getattr(self, name).pop(key, None)
+
+    def copy_link_records(self) -> dict[str, Table]:
+        return {name: getattr(self, name).copy() for name in LINK_RECORD_NAMES}
+
+    def compare_link_records(self, old_records: dict[str, Table]) -> LinkChanges:
+        changes = {}
+        for name, old_table in old_records.items():
+            table = getattr(self, name)
+            new_values = {key: value for key, value in table.items() if old_table.get(key) != value}
+            changes[name] = old_table.keys() - table.keys(), new_values
+        return changes
+
+    def apply_link_changes(self, changes: LinkChanges) -> None:
+        for name, (removed_keys, new_values) in changes.items():
+            table = getattr(self, name)
+            for key in removed_keys:
+                del table[key]
+            table |= new_values
 
     def get_round_trip_ns(self, key: str) -> int | None:
         """Returns the survey to declare, if any."""

@@ -75,6 +75,10 @@ def extract_unexported_limits(config: Table) -> dict[str, Table]:
 
 
 def withdraws_unexported_limit(old_config: Table, config: Table) -> bool:
+    parent_tables = (*old_config.get("parent", ()), *config.get("parent", ()))
+    has_equal_tables = old_config | {"parent": None} == config | {"parent": None}
+    if has_equal_tables and not any("third_party" in table for table in parent_tables):
+        return False
     new_tables = extract_unexported_limits(config)
     return any(
         list_withdrawn_keys(table, new_tables.get(name, {}))

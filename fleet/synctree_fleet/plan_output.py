@@ -157,7 +157,7 @@ def write_configs_and_state(
     """Returns `planned_edits`, which the state of a parent process lacks."""
     plan, nodes = builder.plan, list(builder.plan.inventory.values())
     if plan.affected_names is not None and len(plan.affected_names) < MIN_NODES_PER_PROCESS:
-        process_count = min(process_count, 2)
+        process_count = min(process_count, 4)
     share_size, time_ns = -(-len(nodes) // process_count), find_stamp_time_ns(plan)
     writers = [
         functools.partial(

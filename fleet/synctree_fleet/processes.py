@@ -1,17 +1,21 @@
 """Runs functions in forked processes, which share a large inventory without copying it."""
 
+import functools
 import multiprocessing
 import multiprocessing.connection
 import os
 import sys
 from collections.abc import Callable, Sequence
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 from .files import InputError
 
 # Below this, a further process saves less than it costs.
 MIN_NODES_PER_PROCESS = 10_000
 MAX_PROCESS_COUNT = 8
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
 
 
 def send_result(function: Callable[[], Any], pipe: multiprocessing.connection.Connection) -> None:
@@ -51,6 +55,13 @@ def run_forked(functions: Sequence[Callable[[], Any]]) -> list[Any]:
 
 def count_processes(node_count: int) -> int:
     return min(max(1, node_count // MIN_NODES_PER_PROCESS), MAX_PROCESS_COUNT)
+
+
+def map_shares(function: Callable[[list[Item]], Result], items: list[Item]) -> list[Result]:
+    """Calls `function` with consecutive shares of the nodes `items`, each in a forked process."""
+    size = max(1, -(-len(items) // count_processes(len(items))))
+    shares = [items[index : index + size] for index in range(0, len(items), size)]
+    return run_forked([functools.partial(function, share) for share in shares])
 
 
 def exit_at_once(status: int) -> NoReturn:

@@ -16,7 +16,7 @@ FIELD_GETTERS = [operator.attrgetter(field.name) for field in dataclasses.fields
 
 class CacheEntry(NamedTuple):
     time_s: float
-    compressed_columns: bytes
+    compressed_columns: list[bytes]
 
 
 class SnapshotCache:
@@ -31,14 +31,17 @@ class SnapshotCache:
         """The keys of `snapshot` must be `node_names`, in that order."""
         entries = [item for item in self.entries if 0 <= time_s - item.time_s <= self.retention_s]
         if not entries or time_s - entries[-1].time_s >= MIN_ENTRY_INTERVAL_S:
-            columns = [list(map(getter, snapshot.values())) for getter in FIELD_GETTERS]
-            entries.append(CacheEntry(time_s, zlib.compress(pickle.dumps(columns), 1)))
+            # One call for all columns would hold the interpreter's lock, and so delay the requests.
+            columns = (
+                pickle.dumps(list(map(getter, snapshot.values()))) for getter in FIELD_GETTERS
+            )
+            entries.append(CacheEntry(time_s, [zlib.compress(column, 1) for column in columns]))
         self.entries = entries
 
     def find_snapshot(self, time_s: float) -> tuple[Snapshot, float] | None:
         """Returns the newest snapshot of the scrape interval up to `time_s`, and its time."""
         for entry in reversed(self.entries):
             if 0 <= time_s - entry.time_s < SCRAPE_INTERVAL_S:
-                columns = pickle.loads(zlib.decompress(entry.compressed_columns))
+                columns = map(pickle.loads, map(zlib.decompress, entry.compressed_columns))
                 return dict(zip(self.node_names, map(NodeState, *columns))), entry.time_s
         return None

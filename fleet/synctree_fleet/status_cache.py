@@ -21,7 +21,7 @@ from .status import FleetStatus
 
 HISTORY_DURATION_S = 3600
 # A request for the present starts a new snapshot once the last is older than the first age. Beyond
-# the second, or beyond three times the duration of its refresh, the last one is outdated.
+# the second, or beyond four times the duration of its refresh, the last one is outdated.
 REFRESH_AGE_S = 2
 MAX_AGE_S = 8
 # Requests wait for a query only during this time after its start, however many of them there are.
@@ -127,7 +127,7 @@ class StatusCache:
         snapshot, time_s = source.fetch_present_snapshot(self.alarms.get_vector())
         status = FleetStatus(plan, finder, snapshot, time_s)
         status.describe_fleet(1)  # Fills its caches, so that no request waits for that.
-        self.max_age_s = min(max(MAX_AGE_S, 3 * (time.time() - time_s)), 4 * MAX_AGE_S)
+        self.max_age_s = min(max(MAX_AGE_S, 4 * (time.time() - time_s)), 4 * MAX_AGE_S)
         self.latest_status = status
         snapshots.add_snapshot(snapshot, time_s)
         return status

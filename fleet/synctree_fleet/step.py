@@ -132,16 +132,24 @@ class StepSelector:
             del config["reference"]["healthy_holdover_ns"]
         return config
 
+    def compute_path_limits(self, node: Node) -> dict[str, Table]:
+        """Returns `extract_path_limits` of the planned configuration, without building that."""
+        tables = [
+            {"address": parent.address} | self.declarations.get_path_limits(node, parent)
+            for parent in map(self.view.inventory.__getitem__, node.parents)
+        ]
+        return extract_path_limits({"parent": tables})
+
     def runs_plan(self, name: str) -> bool:
         node, running = self.view.inventory[name], self.view.nodes.get(name)
         if not running:
             return False
-        config = self.builder.build_config(node)
         # This avoids the digest for the nodes that `commission` has just changed.
-        if running.digest and extract_path_limits(config) != {
+        if running.digest and self.compute_path_limits(node) != {
             address: link.limits for address, link in running.links.items()
         }:
             return False
+        config = self.builder.build_config(node)
         config = self.finish_config(name, config, self.state.edit_times_ms.get(name, 0))
         return self.runs_config(running, config, self.compute_digest(config, self.planned_keys))
 
@@ -150,7 +158,7 @@ class StepSelector:
         node, running = self.view.inventory[name], self.view.nodes.get(name)
         if not running:
             return False
-        limits = extract_path_limits(self.builder.build_config(node))
+        limits = self.compute_path_limits(node)
         return bool(running.list_withdrawn_keys(node, self.declarations)) or any(
             address not in limits
             or link.list_withdrawn_keys(limits[address])

@@ -6,6 +6,7 @@ an interrupted transaction.
 """
 
 import contextlib
+import ctypes
 import fcntl
 import os
 from collections.abc import Iterable, Iterator
@@ -13,12 +14,15 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .files import InputError
+from .processes import MIN_NODES_PER_PROCESS, map_shares
 
 STAGED_SUFFIX = ".staged~"
 COMMIT_MARKER_NAME = "plan-commit~"
 SUBDIRECTORY_NAMES = ("configs", "prometheus", ".")
 # Concurrent calls of fsync share one commit of the file system's journal.
 SYNC_THREAD_COUNT = 16
+# For more files, one syncfs is faster, although it also writes other programs' data.
+MAX_FSYNC_COUNT = 2000
 WRITE_BUFFER_SIZE = 1 << 16
 
 
@@ -31,6 +35,20 @@ def sync_paths(paths: list[str]) -> None:
             os.close(descriptor)
 
 
+def sync_file_system(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor) != 0:
+            raise OSError(error_number := ctypes.get_errno(), os.strerror(error_number), path)
+    finally:
+        os.close(descriptor)
+
+
+def rename_staged_files(paths: list[str]) -> None:
+    for path in paths:
+        os.replace(path, path.removesuffix(STAGED_SUFFIX))
+
+
 def list_subdirectories(directory: Path) -> list[str]:
     return [os.fspath(directory / name) for name in SUBDIRECTORY_NAMES]
 
@@ -40,13 +58,17 @@ def finish_transaction(directory: Path) -> None:
     marker_path, subdirectories = directory / COMMIT_MARKER_NAME, list_subdirectories(directory)
     is_committed = marker_path.exists()
     for subdirectory in subdirectories:
-        for name in os.listdir(subdirectory):
-            if name.endswith(STAGED_SUFFIX):
-                path = f"{subdirectory}/{name}"
-                if is_committed:
-                    os.replace(path, path.removesuffix(STAGED_SUFFIX))
-                else:
-                    os.remove(path)
+        names = [name for name in os.listdir(subdirectory) if name.endswith(STAGED_SUFFIX)]
+        paths = [f"{subdirectory}/{name}" for name in names]
+        if not is_committed:
+            for path in paths:
+                os.remove(path)
+        elif len(paths) > MIN_NODES_PER_PROCESS:
+            map_shares(
+                rename_staged_files, paths
+            )  # Most of the time goes to freeing the old files.
+        else:
+            rename_staged_files(paths)
     if is_committed:
         sync_paths(subdirectories)
         marker_path.unlink()
@@ -115,9 +137,14 @@ class Transaction:
         self.staged_paths.append(path + STAGED_SUFFIX)
 
     def commit_files(self) -> None:
-        shares = [self.staged_paths[index::SYNC_THREAD_COUNT] for index in range(SYNC_THREAD_COUNT)]
-        with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
-            list(executor.map(sync_paths, filter(None, shares)))
+        paths = self.staged_paths
+        if len(paths) > MAX_FSYNC_COUNT:
+            for subdirectory in list_subdirectories(self.directory):
+                sync_file_system(subdirectory)
+        else:
+            shares = [paths[index::SYNC_THREAD_COUNT] for index in range(SYNC_THREAD_COUNT)]
+            with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
+                list(executor.map(sync_paths, filter(None, shares)))
         sync_paths(list_subdirectories(self.directory))
         (self.directory / COMMIT_MARKER_NAME).touch()
         sync_paths([os.fspath(self.directory)])

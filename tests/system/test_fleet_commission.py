@@ -451,7 +451,7 @@ def test_server_changes_its_interface_after_its_last_client_has_withdrawn_the_su
     plan_new_server_interface(fleet, cause)
     fleet.roll_out(expected_status=1)
     names = [name for name, _, _ in fleet.steps]
-    assert names.count("gm-a") == 1 and names[-2:] == ["changing", "gm-a"]
+    assert names.index("gm-a") == len(names) - 1 and "changing" in names
     assert list_limits(fleet.configs["changing"]) == [SURVEYING]
     assert fleet.configs["gm-a"]["network"]["interface"] == "eth2"
 

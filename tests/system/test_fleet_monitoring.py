@@ -1,6 +1,7 @@
 """synctree-fleet status and commission, on a real Prometheus that holds prepared series."""
 
 import json
+import shutil
 import time
 
 import pytest
@@ -9,6 +10,9 @@ from fleet_commands import SAMPLE_INVENTORY, read_config, run_plan
 from harness import run_command, wait_until
 from monitoring import fetch_http
 from recorded_fleet import CALIBRATED_SOURCE, HILL_RADIOS, PAGE_PORT, SURVEYED_SOURCE, RecordedFleet
+from synctree_fleet import commission, plan, processes, transaction
+from synctree_fleet.prometheus_api import PrometheusClient
+from synctree_fleet.prometheus_reader import PrometheusReader
 
 COMMISSIONED_SOURCE = {"floor_lowered": 0, "bound_seconds": 700e-9}
 
@@ -236,3 +240,25 @@ def test_commission_lists_changed_routes(fleet):
     fleet.run_fleet("commission", "--accept-longer-routes")
     assert fleet.read_limits("hill")[0] == (599_904, 60)
     assert fleet.read_limits("town-a") == [(None, 60)] * 2
+
+
+def test_commission_in_many_processes_writes_what_one_does(fleet, monkeypatch, capsys):
+    fleet.roll_out()
+    refuted = {"floor_lowered": 1, "round_trip_to_declare_seconds": 400_000e-9}
+    fleet.sources["hill", "core-b"] = SURVEYED_SOURCE | refuted
+    fleet.sources["town-radio-8", "town-a"] = COMMISSIONED_SOURCE | refuted
+    fleet.sources["hill", "core-a"] = SURVEYED_SOURCE | {"round_trip_to_declare_seconds": 6e-4}
+    fleet.start_prometheus(range(0, 400, 5))
+    shutil.copytree(fleet.directory / "plan", fleet.directory / "copy")
+    expected = fleet.run_fleet("commission")
+    monkeypatch.setattr(processes, "MIN_NODES_PER_PROCESS", 2)
+    monkeypatch.setattr(transaction, "MIN_NODES_PER_PROCESS", 2)
+    monkeypatch.setattr(transaction, "MAX_FSYNC_COUNT", 0)
+    copy = plan.load_plan(fleet.directory / "copy")
+    capsys.readouterr()
+    reader = PrometheusReader(copy, PrometheusClient(fleet.url), contacts_nodes=False)
+    commission.report_pending_nodes(commission.commission_fleet(copy, reader, False)[1])
+    assert capsys.readouterr().out == expected and expected.count("Changed route") == 3
+    states = [plan.load_state(fleet.directory / name) for name in ("plan", "copy")]
+    assert states[0].copy_link_records() == states[1].copy_link_records()
+    assert not list(copy.directory.rglob("*~"))
