@@ -167,16 +167,11 @@ class RecordedFleet:
         wait_until(is_ready, "Prometheus is ready")
         self.url = f"http://{endpoint}"
 
-    def start_server(self):
+    def start_server(self, contacts_nodes=False):
         """Returns the address on whose PAGE_PORT `synctree-fleet serve` listens."""
         address = allocate_address()
-        options = [
-            "--prometheus",
-            self.url,
-            "--listen",
-            f"{address}:{PAGE_PORT}",
-            "--prometheus-only",
-        ]
+        options = ["--prometheus", self.url, "--listen", f"{address}:{PAGE_PORT}"]
+        options += [] if contacts_nodes else ["--prometheus-only"]
         self.server = self.network.start_process(
             SYNCTREE_FLEET, "serve", self.directory / "plan", *options, stdout=subprocess.PIPE
         )

@@ -5,10 +5,11 @@ import sys
 
 import pytest
 
+from chromium import get_text, start_chromium, wait_for_text
 from fleet_commands import HEADER, run_plan
 from harness import SOURCE_DIRECTORY, allocate_address
 from monitoring import METRICS_PORT
-from recorded_fleet import plan
+from recorded_fleet import PAGE_PORT, RecordedFleet, plan
 
 sys.path.insert(0, str(SOURCE_DIRECTORY / "bench/fleet"))
 from mock_reports import encode_row  # noqa: E402
@@ -19,6 +20,7 @@ from synctree_fleet.report_reader import ReportReader  # noqa: E402
 from synctree_fleet.snapshot import UNMONITORED, NodeState  # noqa: E402
 from synctree_fleet.status import FleetStatus  # noqa: E402
 
+CLASSES = f"metrics_port = {METRICS_PORT + 1}"
 SERVER_PARENTS = {
     "gm-a": "",
     "gm-b": "",
@@ -47,7 +49,7 @@ class MonitoredFleet(MockFleet):
 
 
 @pytest.fixture
-def fleet(tmp_path):
+def inventory():
     parents = SERVER_PARENTS | {
         name: f"edge-{name[6]} edge-{(int(name[6]) + 1) % 6}" for name in list_radios(*range(6))
     }
@@ -55,7 +57,12 @@ def fleet(tmp_path):
     for index, (name, text) in enumerate(parents.items(), 1):
         role = "radio" if "radio" in name else "relay" if text else "grandmaster"
         rows.append(f"{name},{role},{prefix}.{index},{text},{'ocxo' if text else 'gnss'},fibre")
-    run_plan(tmp_path, "\n".join(rows), f"metrics_port = {METRICS_PORT + 1}", expected_status=None)
+    return "\n".join(rows)
+
+
+@pytest.fixture
+def fleet(tmp_path, inventory):
+    run_plan(tmp_path, inventory, CLASSES, expected_status=None)
     mock = MonitoredFleet(plan.load_plan(tmp_path / "plan"))
     mock.prepare_details()
     mock.start_servers()
@@ -158,3 +165,20 @@ def test_damaged_report_affects_only_its_own_radio(fleet):
             replies.clear()
         assert {item.node for item in fetch_status(fleet).incidents} <= {"radio-0-0"}
         assert len(ReportReader(fleet.plan).fetch_nodes(fleet.inventory)) >= 29
+
+
+def test_page_lists_the_shifted_radios_and_marks_a_stale_report(fleet, inventory, network):
+    fleet.shifts_ns["edge-2"], fleet.report_ages_ms["radio-5-0"] = 3800, 42_000
+    fleet.update_nodes(fleet.inventory)
+    recorded = RecordedFleet(network, inventory, CLASSES)
+    recorded.configs = {name: recorded.configs[name] for name in SERVER_PARENTS}
+    recorded.bounds_s["edge-2"] = 4e-6
+    recorded.start_prometheus()
+    with start_chromium() as browser:
+        address = recorded.start_server(contacts_nodes=True)
+        browser.get(f"http://{address}:{PAGE_PORT}/#node=radio-5-0")
+        wait_for_text(browser, "#incidents", "µs ahead of edge-1, edge-3")
+        assert "10 radios out of phase" in get_text(browser, "#incidents")
+        assert "29 of 30" in get_text(browser, "#metrics")
+        assert "stale report, 42 s old" in get_text(browser, '#tree [aria-current="true"]')
+        assert browser.get_log("browser") == []

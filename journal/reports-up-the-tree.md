@@ -1,0 +1,74 @@
+# Reports up the tree
+
+## Problem
+
+Prometheus scraped 96 series of every radio. At 60,000 radios a relay's failure could raise no alert, and 300,000 would have needed
+29 million series and about 100 GiB. A relay that was 3.8 µs off within its limits raised no incident, although each of its radios measured it.
+
+## The report
+
+| Option | Result |
+|---|---|
+| One document, split into fragments | Rejected. With 16 parents it has 12 fragments, and at 30% loss 1% of the copies would complete |
+| CBOR or JSON | Rejected. Two links do not fit into the 206 spare bytes, and Python would parse 600,000 rows of it at each refresh |
+| **Self-contained sections with a generation** | Chosen. The state fits into one request with 16 links. A server needs no reassembly, and only validates the state |
+
+The generation ties the limits and surveys to the state, so `commission` never joins a survey with another configuration's limits.
+The radio computes what PromQL did over ranges: a link's narrowest bound of 5 minutes, a lasting frequency check, and three alarms on counters.
+
+The sections reach the packet through `MessagePort`, and the store through `ServerConfig`, so the node, its sources and the simulator do not know them.
+The store has 256 shards. A serving thread only tries a shard's lock, and drops the section if the metrics thread holds it. A table by grant slot would have
+needed a copy on each serving thread for each fetch, and would have lost a dead radio's last report with its grant.
+
+## Who reads the tables
+
+| Option | Result |
+|---|---|
+| A series for each radio on its relays | Rejected: 600,000 series for the state alone |
+| `serve` lists the radios without a report, for Prometheus's service discovery | Rejected. It adds two intervals to the detection, and `status` and `commission` would need `serve` |
+| **The fleet tool fetches the tables, and scrapes the remaining radios within a time budget** | Chosen. It also tells a dead radio from one that has lost its only relay |
+
+Since `serve` asks every server within a second or two, a silent server whose parent answers needs no wait for later scrapes. Its alert has `for: 5s`
+instead of 15 s. A first failure is asked again, so that one lost connection raises nothing.
+
+## Out of phase
+
+Wrong guesses:
+
+- **The relay's own offsets show it.** They do not if both of its uplinks have the asymmetry. Only clients with another parent do.
+- **The server with fewer agreeing peers is the cause.** Two core relays that only each other's clients compare both have none. Fusion also moves
+  their clients by half, which gave three incidents. The later rows of the manual's table, and the grouping by ancestor, came from those cases.
+
+`./run bench fleet phase` (`run`, 200 daemons, bursts on half of the relays): one incident, "relay-7 is 3.8 µs behind", with its 48 radios, in the last 25 of 40
+snapshots. No other node was named in any.
+
+## Figures
+
+`./run bench fleet page` (`run`): real Prometheus, `serve` and `commission` on 8 cores, and 4,000 mock relays with 300,000 radios.
+Two other benchmarks used the rest of the 32 cores.
+
+| Figure | Before | First version | Must; goal |
+|---|---|---|---|
+| Series | 29 million, extrapolated | 396,000 | 600,000 |
+| Peak memory of Prometheus and `serve`, after 4 minutes | 100 GiB, extrapolated | 1.48 and 0.89 GiB | 8; 4 GiB |
+| Failure to alert: a refused connection; a hung relay | None at 90,000 | 13.9, 14.4 and 17.4 s; 18.4 and 13.1 s | 30; 15 s |
+| The page or one radio, three viewers: median, p99, worst | 41 s at 90,000 | 0.03, 0.6, 0.9 s | 2; 0.3 s |
+| `commission` of 608,000 links: tmpfs; ext4 | | 64 s; 147 s | 60; 15 s |
+| `plan` after one new row, commissioned, on tmpfs; after one moved radio | 13 to 16 s | 7.5 s; 11.5 s | 10; 2 s |
+
+An alert waits for the next refresh of `serve` and its duration, for a scrape of `serve`, and for the 5 s of its rule. A hung relay adds two timeouts of 1.5 s.
+
+## Where the time of `commission` went
+
+At 30,000 radios, under the profiler, in one process:
+
+| Phase | s | Change |
+|---|---|---|
+| tomllib on each old configuration, to find edits | 22 | A parser for the scalar lines that the tool writes, with tomllib for any other |
+| Digests, to count the pending nodes | 11 | Compare the path limits first, in 8 processes |
+| The links' surveys | 2.8 | 8 processes, which return their changes of the records |
+| Limits of every node, for calibrations that no node has | 3.0 | Skipped unless a node follows a receiver |
+| Decoding the tables | 2.9 | Unchanged, and serial: returning the objects from a process costs as much |
+
+The goal of 15 s needs a commissioning that does not rewrite 300,000 files. A later `plan` keeps the premises packed and skips the
+destruction of its objects; its 2 s still need the inventory and the state in a database.
