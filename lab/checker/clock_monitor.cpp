@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
+#include "clock/published_clock.hpp"
 #include "lab/checker/excuses.hpp"
 #include "lab/model/addressing.hpp"
+#include "lab/model/node_configuration.hpp"
 #include "lab/model/timeline.hpp"
 
 namespace synctree::lab {
@@ -24,6 +26,16 @@ std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeInd
   return times;
 }
 
+/// Returns the widest bound with which a page of a healthy holdover may activate. Until then, the set
+/// has aged at the steering limit.
+double compute_max_healthy_bound_ns(const Scenario& scenario, NodeIndex node) {
+  if (scenario.nodes[node].role != Role::kGrandmaster || !scenario.nodes[node].parents.empty())
+    return INFINITY;
+  const NodeConfig config = make_node_config(scenario, node, {});
+  return config.healthy_holdover_ns + config.max_steering_ppb * to_seconds(kActivationDelay) +
+         ClockRecord::kRoundingMarginNs;
+}
+
 /// The packet probe needs a server's error in each second.
 Duration select_history_period(const Scenario& scenario, NodeIndex node) {
   const Duration period = compute_chart_period(scenario);
@@ -35,6 +47,7 @@ Duration select_history_period(const Scenario& scenario, NodeIndex node) {
 ClockMonitor::ClockMonitor(const Scenario& scenario, NodeIndex node)
     : scenario_(&scenario),
       has_steered_phc_(scenario.has_steered_phc(node)),
+      max_healthy_bound_ns_(compute_max_healthy_bound_ns(scenario, node)),
       min_slack_ns_{INFINITY, node},
       max_error_ns_{-1, node},
       error_history_(select_history_period(scenario, node)),
@@ -220,17 +233,12 @@ void ClockMonitor::check_error(ScenarioTime time, const ClockReading& reading) {
 
 // The page of a stopped daemon ages at the steering limit until its lease ends.
 void ClockMonitor::check_healthy_holdover(ScenarioTime time, const ClockReading& reading) {
-  const ScenarioNode& node = scenario_->nodes[min_slack_ns_.node];
-  const auto get_limit_ns = [&] {
-    return scenario_->oscillator_classes[node.oscillator_class].declared_healthy_holdover_ns;
-  };
-  const bool is_over_limit = reading.has_healthy_holdover && node.role == Role::kGrandmaster &&
-                             node.parents.empty() && reading.bound_ns > get_limit_ns();
+  const bool is_over_limit = reading.has_healthy_holdover && reading.bound_ns > max_healthy_bound_ns_;
   holdover_excess_start_ = is_over_limit ? std::min(holdover_excess_start_, time) : kNever;
   if (time - kTraceabilityWindow <= holdover_excess_start_) return;
   failure_log_.record_failure(Promise::kTraceability, time,
-                              "healthy holdover with bound {:.1f} ns, healthy_holdover_ns {:.0f}",
-                              reading.bound_ns, get_limit_ns());
+                              "healthy holdover with bound {:.1f} ns, limit {:.1f} ns",
+                              reading.bound_ns, max_healthy_bound_ns_);
 }
 
 void ClockMonitor::check_reading(ScenarioTime time, const ClockReading& reading) {

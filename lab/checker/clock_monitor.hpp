@@ -103,6 +103,7 @@ class ClockMonitor {
   ReferenceTime latest_unexcused_time_ = ReferenceTime::min();
   double last_bound_ns_ = 0;  ///< Of the last read as locked or holdover since a power cycle.
   ScenarioTime holdover_excess_start_ = kNever;  ///< Of reads beyond `healthy_holdover_ns`.
+  double max_healthy_bound_ns_;
   Extremum min_slack_ns_;
   Extremum max_error_ns_;  ///< Negative before the first read that counts.
   ErrorHistory error_history_;

@@ -9,11 +9,13 @@ bool SourceCombiner::is_upstream(const SourceBound& source) const {
          (!is_relay_ || source.record_.steps_removed <= state_.steps_removed);
 }
 
-// Rule 8. A relay that is cut off from its grandmaster may still rest on a revoked limit.
+// Rules 3 and 8. A relay that is cut off from its grandmaster may still rest on a revoked limit,
+// and has nothing that would correct its side of an open contradiction.
 bool SourceCombiner::may_narrow(const SourceBound& source) const {
   return source.is_truechimer() && is_upstream(source) &&
          (source.record_.steps_removed == 0 || (source.is_answering_ && source.has_chain_) ||
-          source.record_.chain_time >= state_.revocation_time);
+          (source.record_.chain_time >= state_.revocation_time &&
+           !source.record_.contradicted_set));
 }
 
 // Rule 4.

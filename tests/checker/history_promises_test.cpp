@@ -61,8 +61,9 @@ TEST(Traceability, EndsAHealthyHoldoverAtItsPublishedBound) {
       read.bound_ns = bound_ns;
     }))["traceability"];
   };
-  EXPECT_EQ(count_failures(290), 0);
-  EXPECT_GT(count_failures(291), 0);
+  // A page activates after 15 ms at the steering limit of 2,000 ppb, and adds 2 ns for rounding.
+  EXPECT_EQ(count_failures(321), 0);
+  EXPECT_GT(count_failures(323), 0);
 }
 
 TEST(Traceability, CountsTheTwoSecondsOfAJoinedChainFromItsBreak) {
