@@ -26,8 +26,8 @@ std::vector<ScenarioTime> list_discontinuities(const Scenario& scenario, NodeInd
   return times;
 }
 
-/// Returns the widest bound with which a page of a healthy holdover may activate. Until then, the set
-/// has aged at the steering limit.
+/// Returns the widest bound with which a page of a healthy holdover may activate. Until then, the
+/// set has aged at the steering limit.
 double compute_max_healthy_bound_ns(const Scenario& scenario, NodeIndex node) {
   if (scenario.nodes[node].role != Role::kGrandmaster || !scenario.nodes[node].parents.empty())
     return INFINITY;
@@ -233,7 +233,8 @@ void ClockMonitor::check_error(ScenarioTime time, const ClockReading& reading) {
 
 // The page of a stopped daemon ages at the steering limit until its lease ends.
 void ClockMonitor::check_healthy_holdover(ScenarioTime time, const ClockReading& reading) {
-  const bool is_over_limit = reading.has_healthy_holdover && reading.bound_ns > max_healthy_bound_ns_;
+  const bool is_over_limit =
+      reading.has_healthy_holdover && reading.bound_ns > max_healthy_bound_ns_;
   holdover_excess_start_ = is_over_limit ? std::min(holdover_excess_start_, time) : kNever;
   if (time - kTraceabilityWindow <= holdover_excess_start_) return;
   failure_log_.record_failure(Promise::kTraceability, time,

@@ -148,6 +148,28 @@ void draw_sites(std::uint64_t seed, const GeneratorOptions& options, Schedule& s
     add_sites(random, schedule);
 }
 
+/// Each feature has a stream of its own, which leaves the other draws as they are without it.
+void add_features(std::uint64_t seed, const GeneratorOptions& options, bool is_surveyed,
+                  Schedule& schedule) {
+  RandomChoices gnss_random(derive_seed(seed, 1));
+  if (gnss_random.draw_bernoulli(0.15)) {
+    redraw_until(true, schedule,
+                 [&](Schedule& candidate) { add_assistance(gnss_random, candidate); });
+  }
+  RandomChoices outage_random(derive_seed(seed, 7));
+  if (!options.omits_operations && outage_random.draw_bernoulli(0.1))
+    redraw_until(true, schedule,
+                 [&](Schedule& candidate) { add_outage(outage_random, candidate); });
+  // The checker's duration of a survey assumes that the server grants its rate.
+  RandomChoices overload_random(derive_seed(seed, 39));
+  if (!is_surveyed && overload_random.draw_bernoulli(0.2)) add_overload(overload_random, schedule);
+  RandomChoices frequency_random(derive_seed(seed, 8264));
+  if (frequency_random.draw_bernoulli(0.15))
+    redraw_until(true, schedule, [&](Schedule& candidate) {
+      add_frequency_references(frequency_random, candidate);
+    });
+}
+
 }  // namespace
 
 GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
@@ -183,25 +205,8 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
       candidate.events.push_back(draw_event(random, candidate));
     }
   });
-  // A separate stream leaves the other draws as they are without it.
-  RandomChoices gnss_random(derive_seed(derive_seed(seed, index), 1));
-  if (!options.uses_basic_keys && gnss_random.draw_bernoulli(0.15)) {
-    redraw_until(true, schedule,
-                 [&](Schedule& candidate) { add_assistance(gnss_random, candidate); });
-  }
-  RandomChoices outage_random(derive_seed(derive_seed(seed, index), 7));
-  if (!options.uses_basic_keys && !options.omits_operations && outage_random.draw_bernoulli(0.1))
-    redraw_until(true, schedule,
-                 [&](Schedule& candidate) { add_outage(outage_random, candidate); });
-  // The checker's duration of a survey assumes that the server grants its rate.
-  RandomChoices overload_random(derive_seed(derive_seed(seed, index), 39));
-  if (!options.uses_basic_keys && !result.is_surveyed && overload_random.draw_bernoulli(0.2))
-    add_overload(overload_random, schedule);
-  RandomChoices frequency_random(derive_seed(derive_seed(seed, index), 8264));
-  if (!options.uses_basic_keys && frequency_random.draw_bernoulli(0.15))
-    redraw_until(true, schedule, [&](Schedule& candidate) {
-      add_frequency_references(frequency_random, candidate);
-    });
+  if (!options.uses_basic_keys)
+    add_features(derive_seed(seed, index), options, result.is_surveyed, schedule);
   if (options.breaks_limits) {
     redraw_until(false, schedule, [&](Schedule& candidate) {
       result.fault_kind = add_fault(random, candidate);
