@@ -116,6 +116,20 @@ A run with a violation is still void after five in a row. Lost packets share the
 On one saturated machine of 32 cores, 60 hosts ran demo.toml for 10 s and passed. Six hosts with 300,000 radios that never boot took 12 s to prepare,
 0.3 s to merge and 6.4 s to check. No run has had 300,000 running radios.
 
+`nation.toml` has ten times carrier's relays and radios. Without a booted relay or radio, ten hosts on one saturated machine took 7 s to prepare it, 7 s to merge
+and check, and 3 s to report; host 0 needed 1.2 GB. These parts grow with the size:
+
+| Part | At 60 hosts and 304,000 nodes | Change |
+|---|---|---|
+| Handshake, mesh | 59 connections and 590 statuses a second for each host. At most 10,000 writes a second, so a packet waits up to 6 ms | None |
+| Before the first keep-alive | Host 0 built a monitor for every node, and a host that was silent for 10 s counted as lost. That happened once here | Host 0 builds the other monitors after the run. The first timeout is 60 s |
+| Shared state | 16 bytes for each node of another host | None |
+| Merge | About 2 GB into host 0, from one host at a time | None: tens of seconds, after the run |
+| Check | One core, linear in nodes and status changes | None |
+| A power cut of a whole host | With 60 relays and 4,980 radios, the last signal or restart was 0.46 s late, and the sampling 0.11 s | None |
+
+The measurement of speed is noisy where hosts share a saturated machine: one of ten got twice the mean load.
+
 ## Independent test
 
 Twelve nodes on up to four hosts on loopback (`run`). One defect, fixed: a delay was measured only when a message arrived. So a

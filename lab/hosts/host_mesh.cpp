@@ -16,6 +16,8 @@ constexpr Duration kPollInterval = 1ms;
 constexpr Duration kMinTimePerWrite = 100us;
 constexpr Duration kKeepAliveInterval = 1s;
 constexpr Duration kSilenceTimeout = 10s;
+/// A host sends no keep-alive while it plans the run and creates its checker.
+constexpr Duration kPreparationTimeout = 50s;
 constexpr Duration kCloseTimeout = 2s;
 constexpr std::size_t kMaxBacklogSize = 4 << 20;
 
@@ -26,7 +28,7 @@ HostMesh::HostMesh(std::vector<HostAddress> hosts, HostIndex own_index,
     : hosts_(std::move(hosts)),
       own_index_(own_index),
       connections_(std::move(connections)),
-      peers_(connections_.size(), {.receive_time = read_monotonic_time()}) {}
+      peers_(connections_.size(), {.receive_time = read_monotonic_time() + kPreparationTimeout}) {}
 
 void HostMesh::start_thread() {
   if (peers_.size() < 2) return;
