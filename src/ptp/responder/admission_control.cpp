@@ -18,6 +18,8 @@ constexpr Duration kMinSuspensionInterval = 2s;
 constexpr std::size_t kMaxExcessClientCount = 65'536;
 constexpr Duration kPurgeInterval = 1s;
 constexpr Duration kDrainGroupInterval = 125ms;
+/// For a greater overflow distance, whose delays add up along a chain of servers.
+constexpr Duration kForwardGroupInterval = 30ms;
 constexpr std::uint32_t kDrainGroupCount = 16;
 // A stall of any length affects two samples at most.
 constexpr int kOverloadSampleCount = 3;
@@ -70,7 +72,9 @@ bool AdmissionControl::admit_client(MonotonicTime now, Grantee& candidate) {
   const bool is_active_radio = rank == AdmissionRank::kActiveRadio;
   const bool needs_preemption =
       !has_free_slot() || !(table_.get_reservation() + addition).fits_into(limit);
-  if (needs_preemption && is_active_radio && !record_excess_request(now, candidate)) return false;
+  const bool can_preempt = table_.get_count(AdmissionRank::kStandbyRadio) > 0;
+  if (needs_preemption && is_active_radio && !record_excess_request(now, candidate) && can_preempt)
+    return false;
   if (preempt_resources(rank, addition, limit) && reserve_slot(rank)) {
     excess_requests_.erase({candidate.endpoint.address, candidate.identity.clock_identity});
     return true;
@@ -100,7 +104,8 @@ std::uint8_t AdmissionControl::select_overflow_distance(MonotonicTime now,
   if (distance == 0 || grantee.rank > AdmissionRank::kActiveRadio) return 0;
   const std::uint8_t client_distance = grantee.session.value_or(SessionTlv{}).overflow_distance;
   const bool is_arriving = client_distance != 0 && client_distance < distance;
-  const Duration delay = kDrainGroupInterval * (grantee.slot_index % kDrainGroupCount);
+  const Duration delay = (distance == 1 ? kDrainGroupInterval : kForwardGroupInterval) *
+                         (grantee.slot_index % kDrainGroupCount);
   return !is_arriving && overflow_.get_duration(now) >= delay ? distance : 0;
 }
 
