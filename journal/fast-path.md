@@ -160,3 +160,39 @@ then ran alone. 0.7.0 has no `--search`, so its binaries ran under the present `
   then fell in later trials, so searches in turn may give more. That was not measured.
 - For the same reason, 4.0 may overstate the scaling: only the one-worker search shared the machine. Four workers failed 32,000 by latency alone in two runs.
 - In 7 of ptp4l's failed trials it used no CPU time, as low as 1,750 clients. The cause is not traced; in the trials that passed last it used 87 to 94% of its core.
+
+## Padding, stacked interfaces and replies from the kernel
+
+An unsigned request without a report now takes 136 bytes of the ring instead of 464. The daemon restores the padding as zeros, so a checksum that the NIC
+has not verified is still checked. Signed requests are copied whole, because their check value covers the padding. The grantee still has two cache lines:
+the second is prefetched with the first, and all of the table's prefetching was 2.4% of the core.
+
+`run`, three runs on a 32-vCPU EPYC machine at default settings, with `--duration-s 3`. Each relay trial alternated with one of chronyd, and the two topologies
+ran side by side. No reply was invalid. The previous version was not run beside it, so the gain of the shorter record alone is unknown.
+
+| | Relay | chronyd | Ratio of the medians | Required |
+|---|---|---|---|---|
+| Split | 8,250; 7,625; 6,875 | 4,406; 4,406; 4,031 | 1.73 | 2.0, missed |
+| Plain veth | 8,375; 7,875; 9,000 | 5,343; 5,343; 4,406 | 1.57 | 1.7, missed |
+
+The relay's medians are 13% and 8% above the last ones, and chronyd's 27% and 12%, so the earlier 1.95 owed something to a slow chronyd. What stands in the way:
+
+- An exchange costs 6.7 to 6.8 µs split and 5.9 to 6.7 on plain veth, against chronyd's 13.1 and 11.2. That is a ratio of 1.95 and 1.7 at equal shares of the core.
+  But chronyd may use the whole core at any latency, and the relay's last passing trials used 74 to 90%.
+- Three split trials completed every exchange and failed only the 10 ms latency limit, at 79 to 90% of the core.
+- In `perf` on plain veth, the kernel has 76% and the daemon 23%. The largest part of the latter is the lookup of the next hop, at 4%. Twice chronyd needs about 5.6 µs split, so
+  nearly all of the daemon's share would have to go.
+
+On Debian 12's Linux 6.1, under emulation, a radio locks through the fast path on a VLAN, an active-backup bond and a VLAN on that bond, also across
+failovers. The package test repeats the last two. Hardware timestamps on either are untested.
+
+`./run bench capacity kernel-replies --clients 4000 --duration-s 3` (`run`, split, alternately, on a host that builds were saturating, so both lost 2 to 5% of
+their exchanges in veth's rings):
+
+| µs of an exchange | Run 1 | 2 | 3 |
+|---|---|---|---|
+| The daemon | 8.9 | 8.3 | 8.5 |
+| A BPF program answers seven in eight, and a relay on UDP the rest | 4.1 | 4.5 | 5.0 |
+
+That halves the cost, and is not shipped: its replies cannot be signed, dithered, stamped by a NIC or checked against a jump of the PHC. In the first run, 166 of them had
+a time outside the generator's tolerance of 100 µs. We did not trace that; the program converts clocks by offsets that a preempted relay can measure wrongly.
