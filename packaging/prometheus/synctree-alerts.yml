@@ -76,6 +76,11 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations: { summary: "Transmit timestamps are lost; see docs/nics.md" }
+      - alert: SynctreeEthernetPortFailing
+        expr: synctree_ethernet_link == 0 or rate(synctree_ethernet_missing_timestamps_total[2m]) > 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "A G.8275.1 port has no link or no timestamps; see synctreectl ports" }
       - alert: SynctreeAlarm
         expr: synctree_alarm{alarm!~"clients_preempted|floor_lowered"} == 1
         for: 2m

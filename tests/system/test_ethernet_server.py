@@ -198,7 +198,8 @@ def test_relay_serves_48_ports_and_unicast(network, site, grandmaster):
     wait_until(lambda: read_port_states() == ["SLAVE"] + 48 * ["MASTER"], "pmc lists every port")
     script = f"from monitoring import *; print(fetch_http('{relay.address}', 19319, '/metrics'))"
     metrics = run_command(*site.prefix, sys.executable, "-c", script, cwd=TEST_DIRECTORY).stdout
-    assert 'synctree_ethernet_clock_class{interface="port47"} 6' in metrics
+    for name, value in [("clock_class", 6), ("link", 1), ("missing_timestamps_total", "")]:
+        assert f'synctree_ethernet_{name}{{interface="port47"}} {value}' in metrics
 
 
 def test_bad_frames_and_floods_are_counted_and_harmless(site, grandmaster):

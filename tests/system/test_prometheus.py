@@ -31,6 +31,8 @@ def test_alert_fires_and_resolves_on_a_running_tree(network, grandmaster, radio)
     metric_names = set(re.findall(r"synctree_\w+", RULES_PATH.read_text()))
     # Only a node with a local reference exports these; test_feeder.py checks them.
     metric_names -= {f"synctree_local_reference_{key}" for key in ("active", "usable", "disputed")}
+    # Only a node with an Ethernet port exports these; test_ethernet_server.py checks them.
+    metric_names -= {"synctree_ethernet_link", "synctree_ethernet_missing_timestamps_total"}
     for metric_name in metric_names:
         assert query_series(metric_name), f"the rules use {metric_name}, which is not exported"
     text = fetch_http(radio.address, METRICS_PORT, "/metrics")
@@ -56,6 +58,8 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
         "synctree_requested_transmit_timestamps_total": "0+100x70",
         "synctree_matched_transmit_timestamps_total": "0+99x70",
         'synctree_alarm{alarm="duplicate_identity"}': "0+0x70",
+        "synctree_ethernet_link": "1+0x70",
+        "synctree_ethernet_missing_timestamps_total": "0+10x70",
         "synctree_dropped_log_lines_total": "3+0x70",
         "synctree_source_floor_lowered": "0+0x70",
         "synctree_source_survey_progress_ratio": "1+0x70",
@@ -76,6 +80,7 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
             'synctree_authentication_info{authentication="permissive"}': "1+0x70"
         },
         "TimestampsLost": {"synctree_matched_transmit_timestamps_total": "0+90x70"},
+        "EthernetPortFailing": {"synctree_ethernet_link": "0+0x70"},
         "Alarm": {'synctree_alarm{alarm="duplicate_identity"}': "1+0x70"},
         "ClientsPreempted": {'synctree_alarm{alarm="clients_preempted"}': "0+0x69 1"},
         "LogLinesDropped": {"synctree_dropped_log_lines_total": "0+1x70"},
@@ -99,6 +104,8 @@ def test_each_rule_fires_on_its_condition_alone(tmp_path):
     cases = [make_case(healthy | fault, [name]) for name, fault in faults.items()]
     cases.append(make_case(healthy | {"synctree_granted_capacity_ratio": "1+0x70"}, ["NearlyFull"]))
     cases.append(make_case(healthy | {"synctree_local_reference_disputed": "1+0x70"}, ["Disputed"]))
+    unstamped = {"synctree_ethernet_missing_timestamps_total": "0+960x70"}
+    cases.append(make_case(healthy | unstamped, ["EthernetPortFailing"]))
     inactive = healthy | {"synctree_local_reference_active": "0+0x70"}
     cases.append(make_case(inactive, ["ReferenceLost"]))
     for values, names in ("0+0x70", ["ReferenceLost"]), ("1+0x70", []):

@@ -88,7 +88,8 @@ ConfigDigest compute_config_digest(const TomlTable& root, const NodeConfig& node
         fmt::to_string(authentication->association.allow_mutable);
   }
   auto add_keys = [&, index = 0](const std::optional<AuthenticationConfig>& keys) mutable {
-    if (!keys) return;
+    const auto& own_keys = node.port.authentication;
+    if (!keys || (own_keys && keys->association == own_keys->association)) return;
     entries[fmt::format("authentication.other_keys.{}", index++)] = fmt::format(
         "{} {}", format_key_fingerprints(keys->association.keys), keys->association.allow_mutable);
   };
