@@ -40,6 +40,22 @@ veth, software timestamps, one ptp4l on each port, 20 s, on a host with a load a
 48 ports make 2,688 sends and 1,536 reads a second, so each costs about 13 µs, with the delivery to the peer's sockets and their wake-up. Batching the sends was not tried.
 With 48 ports, ptp4l's 528 offsets had a median of 0.7 µs and a maximum of 1.4 µs, which is the noise of software timestamps.
 
+### Timestamp slots (`run`, in the lab)
+
+One relay with a ptp4l on each port, 36 s, on a host with a load average of 70 to 140. One run each. The table has the share of Sync messages without a Follow_Up.
+
+| NIC profile | Ports | First version | With the two changes below |
+|---|---|---|---|
+| bnxt: one slot, 100 to 500 µs | 8 | 14% | 0.3% |
+| bnxt | 48 | Not run | 12%, and 14% of the relay's own requests |
+| igb: one slot, 20 to 100 µs | 48 | 2% | 4% |
+| ice: 64 slots, 600 µs each | 48 | 10% | 0.07% |
+
+- A Sync followed the node's unicast request in the same poll, and found the slot taken. It now waits for 700 µs after such a request. This can only have caused the gain on bnxt with 8 ports, which has no backlog.
+- One frame for each wake-up was too slow on the busy host, so a Sync left after its successor was due. A frame now waits for at most 16 ms. This gave the gain on ice, whose slots never run out. It probably costs igb the two points, because a released backlog gets one timestamp.
+
+A unicast request does not wait for a Sync's slot. One pacer for both transports would repair that.
+
 ## Keys for each network
 
 Each network gets a `MessagePort` of its own inside the node's, so its replay state is separate: the holder of a vendor's key cannot advance the counters of another peer.

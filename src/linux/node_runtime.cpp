@@ -329,7 +329,11 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void poll_sockets() {
     check_oscillator();
     frames_.receive_frames(frame_context_);
+    const RuntimeCounters& counters = transport_.get_counters();
+    const std::uint64_t request_count = counters.requested_transmit_timestamp_count;
     transport_.poll_sockets();
+    if (counters.requested_transmit_timestamp_count != request_count)
+      frames_.yield_timestamp_slot();
     frames_.send_frames(frame_context_);
     for (const auto& worker : workers_) worker->check_thread();
     collect_objections();

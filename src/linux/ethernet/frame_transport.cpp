@@ -16,6 +16,9 @@ constexpr Duration kLinkCheckInterval = 500ms;
 // more slots. At this rate, `kMaxEthernetPortCount` ports still fit into one Sync interval.
 constexpr Duration kSlotTimeout = 700us;
 constexpr Duration kSlotPollInterval = 100us;
+// A busy host wakes too seldom to send one frame at a time. IEEE 1588 allows a Sync interval to
+// vary by 30%.
+constexpr Duration kMaxSlotWait = 16ms;
 // Below the Announce receipt timeout. An older frame states what held before a pause.
 constexpr Duration kMaxFrameAge = 250ms;
 // Some drivers interrupt the link at each request to enable timestamps.
@@ -179,7 +182,10 @@ void FrameTransport::send_frames(const Context& context) {
   while (true) {
     for (const QueuedFrame& frame : general_frames_) std::ignore = transmit_frame(frame);
     general_frames_.clear();
-    if (event_frames_.empty() || read_monotonic_time() < slot_expiry_) return;
+    if (event_frames_.empty() ||
+        read_monotonic_time() <
+            std::min(slot_expiry_, event_frames_.front().poll_time + kMaxSlotWait))
+      return;
     QueuedFrame frame = std::move(event_frames_.front());
     event_frames_.pop_front();
     if (!transmit_frame(frame)) continue;
@@ -190,6 +196,12 @@ void FrameTransport::send_frames(const Context& context) {
     port.pending_frames.push_back(std::move(frame));
     read_timestamps(context, awaited_port_index_);
   }
+}
+
+void FrameTransport::yield_timestamp_slot() {
+  if (ports_.empty() || config_.timestamp_mode != TimestampMode::kHardware) return;
+  slot_expiry_ = read_monotonic_time() + kSlotTimeout;
+  awaited_port_index_ = ports_.size();
 }
 
 MonotonicTime FrameTransport::get_next_poll_time() const {

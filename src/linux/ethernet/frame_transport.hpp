@@ -39,6 +39,8 @@ class FrameTransport {
   void enqueue_frame(const OutgoingFrame& frame);
   /// Sends the queued frames, except event frames that wait for an earlier one's timestamp.
   void send_frames(const Context& context);
+  /// Call when a unicast packet may occupy the NIC's timestamp slot.
+  void yield_timestamp_slot();
   [[nodiscard]] MonotonicTime get_next_poll_time() const;
   /// Drops each timestamp that may have been taken before this call.
   void discard_queued_timestamps();
