@@ -15,6 +15,10 @@ Packets limit a floor only from above, so no proof can take the allowance back.
 
 On cold-front with 81 ns and 160 ppm of slack at 16 and 32 Hz (`simulate`, seeds 1 and 2), the median bound is 1,640 ns with the cap and 1,635 with the whole survey. So the cap costs nothing.
 
+On carrier at 1% of its radios, as `synctree-fleet plan` writes its scenario with `timestamp_noise_ns = 4` (`simulate`, seed 9101, 200 to 300 s), the bound is 840 ns at the median and
+1,187 at p99, against 1,024 and 1,446 without the cap. A whole hour takes about 80 CPU minutes and was not run. On three of its deepest chains without their standbys,
+the p99 is 1,407 ns from 200 s, and 1,371 ns after an hour. The goal of 950 ns needs under 50 ns of slack, which [no sound survey gave](high-rank-survey.md).
+
 ## Decisions
 
 - The key is the allowance, not the cap. A lower `min_round_trip_ns` then lowers the cap too.

@@ -99,4 +99,5 @@ Runs that stay locked (`simulate`), with `jitter-on-changeable-route.toml` for 4
 - A constant 64 Hz lost the last two rows, and a constant 128 Hz kept them on every seed. What remains is the start of the outage, when the link's set is that of 16 Hz.
 - Keeping the rate beyond the budget, until the set is a quarter of the round trip, gave no further lock.
 - The node's own set had proved delays only after the calibration was lost. Just after the receiver's loss it is ten times narrower than the link's, so it now always does, capped at the calibration as an independent source is.
+- `run`, the gamma row with seed 12 for 140 s: locked 0.996 of the time, with a worst error of 175 ns and no violation.
 - The cost is eight times the packets for such a node, only in an outage. A declared stable route needs none of it.
