@@ -23,7 +23,7 @@ below that server, in the schedules under 0.95. The shares are of all radio-seco
 | A first lock waits for a majority | 0.6% | Yes |
 | A set grows at one end in a one-way queue | 0.4% | For about twice as long. Fixed below |
 | The frequency bound after a power cycle | 0.3% | No, without a declared limit on the oscillator's retrace |
-| A relay boots between two grandmasters' paths, each with a queue in the opposite direction | One schedule | Only by intersecting two grandmasters' sets |
+| A node boots between two paths with queues in opposite directions | One schedule | Yes, with one polygon over both sources for the rate. Not built: `disasters/boot-between-opposite-queues` is an expected failure |
 
 The other end of a ring's link often still has the floor that a relay has lost. Passing it on was not built: all links survey at once, so it
 helps only if every link of the path has a surviving end, and a regional power cut takes both.

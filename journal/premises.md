@@ -134,5 +134,12 @@ that its clients have heard of that edit; it has an expected-failure test.
 A tighter bound after an edit was tried again on paper. By convexity, relaxing each inequality by d scales the set by 1 + d/m about any world that meets them all with a margin m.
 A constant asymmetry gives such a world, but assumption 5 lets the asymmetry vary within its limit, so none need exist. Only the link's raw samples can rebuild the set.
 
-On the 400 schedules that 0.7.0 draws for `sweep --broken-limits --no-operations --seed 90777`, each version with its own checker, 0.7.0 and the version with objections both have 13 detectable `bound`
-violations, of 45 and 46; `accuracy` has 8 and 7. Index 280 became undetectable or passed. Index 198 has a false bound for 1 to 2 s in both, and now ends 0.25 s after the packets prove it.
+The 400 schedules that 0.7.0 draws for `sweep --broken-limits --no-operations --seed 90777` were run on both versions, each with its own checker (`simulate`):
+
+| Schedules that violate | `bound` | Of those, detectable | `accuracy` | `frequency` | `traceability` |
+|---|---|---|---|---|---|
+| 0.7.0 | 45 | 13 | 8 | 11 | 13 |
+| With objections | 46 | 13 | 7 | 11 | 12 |
+| And the step from the emptied set, and no set from a cut-off relay in a contradiction | 43 | 11 | 7 | 10 | 12 |
+
+Other changes redrew the packet timings between the last two rows. Only index 198 is newly detectable: its bound is false for 1 to 2 s in both versions, and now until 0.25 s after the packets prove it.

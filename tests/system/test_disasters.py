@@ -14,3 +14,10 @@ def test_radios_stay_on_the_air_and_all_return(name, min_transmit_ratio, tmp_pat
     assert report["broken_limits"] == []
     assert report["transmit_ratio"] >= min_transmit_ratio
     assert report["final_unlocked_count"] == 0
+
+
+def test_radio_locks_between_opposite_queues(tmp_path):
+    report = simulate_scenario("disasters/boot-between-opposite-queues.toml", tmp_path)
+    assert report["all_locked_s"] < 90, "the queues end at 80 s"
+    if report["all_locked_s"] > 55:
+        pytest.xfail("a first lock needs one source that is narrow at both ends")
