@@ -11,6 +11,9 @@ namespace {
 
 /// Lets the other direction and the keep-alive run during a flood.
 constexpr int kMaxBatchCount = 64;
+/// Holds a second of all traffic between one host and the others. The kernel limits it to
+/// net.core.rmem_max.
+constexpr int kSocketBufferSize = 64 << 20;
 /// A later packet is of no use to its node.
 constexpr Duration kRetentionTime = 250ms;
 /// These sequence numbers fit any MTU.
@@ -22,8 +25,8 @@ FileDescriptor create_datagram_socket(int family) {
   FileDescriptor socket(check_system_call(::socket(family, SOCK_DGRAM | SOCK_CLOEXEC, 0),
                                           "cannot create a UDP socket"));
   for (const int option : {SO_RCVBUF, SO_SNDBUF}) {
-    check_system_call(::setsockopt(socket.get(), SOL_SOCKET, option, &kBundleReceiveBufferSize,
-                                   sizeof kBundleReceiveBufferSize),
+    check_system_call(::setsockopt(socket.get(), SOL_SOCKET, option, &kSocketBufferSize,
+                                   sizeof kSocketBufferSize),
                       "cannot set the buffer size of a UDP socket");
   }
   return socket;
