@@ -3,7 +3,6 @@
 
 import argparse
 import json
-import os
 import random
 import subprocess
 import tempfile
@@ -47,11 +46,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--count", type=int, default=600)
     parser.add_argument("--first-seed", type=int, default=1)
+    parser.add_argument("--threads", type=int)
     parser.add_argument("--surveyed", action="store_true")
     parser.add_argument("--lab", type=Path, default=REPOSITORY / "build/bin/synctree-lab")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
-    with ThreadPoolExecutor(os.cpu_count()) as executor:
+    with ThreadPoolExecutor(arguments.threads) as executor:
         reports = list(
             executor.map(
                 lambda seed: simulate_restart(arguments.lab, seed, arguments.surveyed), seeds
@@ -63,6 +63,10 @@ def main() -> None:
         "over_30_s_count": sum(time_s > RELOCK_TIMEOUT_S for time_s in times_s),
         "median_s": times_s[len(times_s) // 2],
         "max_s": times_s[-1],
+        "slowest_seeds": [
+            report["seed"]
+            for report in sorted(reports, key=lambda report: -report["max_restart_lock_s"])[:3]
+        ],
         "violating_run_counts": Counter(
             promise
             for report in reports

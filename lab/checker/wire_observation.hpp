@@ -41,7 +41,7 @@ inline constexpr Item kSessionItem{1, 2};
 inline constexpr Item kReplyItem{2, 24};
 inline constexpr Item kRawTimestampItem{3, 8};
 inline constexpr Item kFreshnessItem{5, 32};
-inline constexpr Item kLinkItem{8, 66};
+inline constexpr Item kLinkItem{8, 76};
 inline constexpr Item kPremisesItem{10, 30};
 
 [[nodiscard]] inline unsigned read_uint16(std::span<const std::uint8_t> bytes, std::size_t offset) {

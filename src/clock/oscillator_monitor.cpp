@@ -21,6 +21,14 @@ constexpr Duration kMaxStepDelay = 20s;
 // lock by hours after a day. This much delays it by 20 s, which leaves time to lock within 30 s.
 constexpr double kMaxUnobservedErrorNs = 2e6;
 
+/// The lost time runs on at its own rate, as a holdover would, so that rate's error does not count.
+/// After a revocation it alone can exceed what a step is allowed.
+bool can_continue(LostTime lost, Duration host_time, Duration delay) {
+  lost.record.slow_rate_ppb = {};
+  return delay >= kMaxStepDelay &&
+         lost.compute_error_ns(host_time) <= kMaxSlewPpb * to_seconds(delay);
+}
+
 }  // namespace
 
 OscillatorMonitor::OscillatorMonitor(JumpThresholds thresholds, const OffsetForecast& forecast,
@@ -136,6 +144,9 @@ bool OscillatorMonitor::accepts_record(const ClockRecord& record) const {
   const Duration delay = host_time - lost_clock_.host_time;
   double change_ns = lost_clock_.bound_ns + record.compute_bound_ns(record.activation_time);
   if (lost_time_) {
+    if (record.base_time == lost_time_->compute_time(host_time) &&
+        can_continue(*lost_time_, host_time, delay))
+      return true;
     change_ns = std::min(
         change_ns, to_nanoseconds(abs(record.base_time - lost_time_->compute_time(host_time))) +
                        lost_time_->compute_error_ns(host_time));
@@ -154,7 +165,7 @@ ReferenceTime OscillatorMonitor::select_first_time(OscillatorTime activation_tim
   const double max_step_ns =
       kMaxSlewPpb * to_seconds(delay) - lost_time_->compute_error_ns(host_time);
   const ReferenceTime time = lost_time_->compute_time(host_time);
-  const bool must_slew = delay >= kMaxStepDelay && max_step_ns >= 0 &&
+  const bool must_slew = can_continue(*lost_time_, host_time, delay) &&
                          to_nanoseconds(abs(estimate - time)) > max_step_ns;
   return must_slew ? time : estimate;
 }

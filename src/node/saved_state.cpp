@@ -7,6 +7,9 @@
 namespace synctree {
 namespace {
 
+/// A floor that is lower by this much adds half of it to the bound after a power cycle.
+constexpr double kMinFloorGainNs = 500;
+
 bool has_new_edit(const std::optional<EditRecord>& stored, const std::optional<EditRecord>& edits) {
   return edits && (stored ? edits != stored : edits->edit_time_ms != 0);
 }
@@ -38,19 +41,27 @@ bool SavedState::lacks_route_of(const SavedState& state) const {
   });
 }
 
+bool SavedState::lacks_survey_of(const SavedState& state) const {
+  return std::ranges::any_of(state.surveys_ns, [&](const auto& entry) {
+    const auto stored = surveys_ns.find(entry.first);
+    return stored == surveys_ns.end() || entry.second.low > stored->second.low + kMinFloorGainNs;
+  });
+}
+
 SavedState SavedState::restrict_to(const Declarations& declared) const {
   if (is_copy && !has_current_measurements)
     return {.frequency_ppb = frequency_ppb,
-            .declarations = declarations,
+            .declarations = declared,
             .evidence = evidence,
             .edits = edits,
             .is_copy = true};
-  if (!declarations) return *this;
+  SavedState state = *this;
+  state.declarations = declared;
+  if (!declarations) return state;
   const Declarations& earlier = *declarations;
   const auto is_link_withdrawn = [&](const auto& entry) {
     return !declared.implies_link(earlier, entry.first);
   };
-  SavedState state = *this;
   std::erase_if(state.surveys_ns, is_link_withdrawn);
   std::erase_if(state.calibrations, is_link_withdrawn);
   for (auto& entry : state.calibrations) {
@@ -76,7 +87,8 @@ std::optional<SavedState> SaveSchedule::select_state(MonotonicTime now, Exported
   if (exported.is_frequency_measured && now >= save_time_) {
     save_time_ = now + save_interval_;
     save_interval_ = std::min(2 * save_interval_, kMaxSaveInterval);
-  } else if (!is_file_outdated_ && !stored_state_.lacks_route_of(exported.state)) {
+  } else if (!is_file_outdated_ && !stored_state_.lacks_route_of(exported.state) &&
+             !stored_state_.lacks_survey_of(exported.state)) {
     return std::nullopt;
   }
   if (!exported.is_frequency_measured) exported.state.frequency_ppb = stored_state_.frequency_ppb;

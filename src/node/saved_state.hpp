@@ -38,8 +38,10 @@ struct SavedState {
   [[nodiscard]] bool is_outdated_by(const SavedState& state) const;
   /// Returns whether `state` has a new calibration, or a much narrower one.
   [[nodiscard]] bool lacks_route_of(const SavedState& state) const;
-  /// Returns the part whose premises follow from `declared`. A copy keeps no measurement, unless
-  /// `has_current_measurements` is set.
+  /// Returns whether `state` has a new survey, or one with a clearly higher floor.
+  [[nodiscard]] bool lacks_survey_of(const SavedState& state) const;
+  /// Returns the part whose premises follow from `declared`, with those declarations. A copy keeps
+  /// no measurement, unless `has_current_measurements` is set.
   [[nodiscard]] SavedState restrict_to(const Declarations& declared) const;
 
   friend bool operator==(const SavedState&, const SavedState&) = default;
@@ -58,9 +60,9 @@ struct ExportedState {
   bool is_frequency_measured = false;
 };
 
-/// A file that is outdated or lacks a route is replaced at once. Other saves need a measured
-/// frequency. They are frequent while the floors still improve, and then rare to spare a radio's
-/// flash.
+/// A file that is outdated or lacks a route or a survey is replaced at once. Other saves need a
+/// measured frequency. They are frequent while the floors still improve, and then rare to spare a
+/// radio's flash.
 class SaveSchedule {
  public:
   /// The time between calls of `select_state`.

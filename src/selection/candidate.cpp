@@ -56,7 +56,7 @@ void Candidate::update_condition(MonotonicTime now, const std::optional<TimeSet>
   if (condition_ < SourceCondition::kCheckingFrequency || !is_available() || !checkpoint ||
       !estimate ||
       !checkpoint->get_rate_ppb()
-           .widen(compute_rate_tolerance_ppb(true, phase_budget_ns))
+           .widen(compute_rate_tolerance_ppb(kRelockFillTime, phase_budget_ns))
            .contains(estimate->rate_ppb)) {
     rate_agreement_start_ = now;
   }
@@ -65,6 +65,7 @@ void Candidate::update_condition(MonotonicTime now, const std::optional<TimeSet>
     bound_ns_ =
         has_estimate ? set->compute_error_ns(estimate->time).get_magnitude() : set->get_radius_ns();
   }
+  update_vote(now, checkpoint.has_value(), phase_budget_ns);
   condition_ = compute_condition(now, checkpoint, phase_budget_ns);
   is_within_budget_ = condition_ == SourceCondition::kUsable && get_bound_ns() <= phase_budget_ns;
   const bool offers_holdover = !checkpoint && is_available() && get_reply().is_in_holdover() &&
@@ -73,6 +74,18 @@ void Candidate::update_condition(MonotonicTime now, const std::optional<TimeSet>
                                         : SourceCondition::kNoResponse;
   can_start_holdover_ =
       holdover_condition_ == SourceCondition::kUsable && get_bound_ns() <= phase_budget_ns;
+}
+
+void Candidate::update_vote(MonotonicTime now, bool has_checkpoint, double phase_budget_ns) {
+  if (has_checkpoint || !is_available() || bound_.is_suspect()) {
+    narrow_vote_time_ = MonotonicTime::min();
+    narrow_vote_start_ = MonotonicTime::max();
+  } else if (const TimeSet& set = bound_.get_set().value();
+             set.get_radius_ns() <= phase_budget_ns &&
+             bound_.get_link().value().is_confirmed(set.get_anchor())) {
+    narrow_vote_time_ = now;
+    narrow_vote_start_ = std::min(narrow_vote_start_, now);
+  }
 }
 
 SourceCondition Candidate::compute_condition(MonotonicTime now,
@@ -93,11 +106,15 @@ SourceCondition Candidate::check_set(MonotonicTime now, SourceCondition previous
                                      const std::optional<TimeSet>& checkpoint,
                                      double phase_budget_ns) const {
   const std::optional<TimeSet>& set = bound_.get_set();
+  // A rate's interval is about twice the set's radius over the time, so a wide link would take up
+  // to 50 s to pass the stricter check.
+  const Duration fill_time =
+      checkpoint || narrow_vote_start_ <= now - kHorizon ? kRelockFillTime : kFirstLockFillTime;
   // A checked frequency stays checked while congestion widens the interval; the bound decides.
   if (!set || (previous <= SourceCondition::kCheckingFrequency &&
                now < rate_agreement_start_ + kRateAgreementDuration &&
                set->get_rate_ppb().get_width() / 2 >
-                   compute_rate_tolerance_ppb(checkpoint.has_value(), phase_budget_ns))) {
+                   compute_rate_tolerance_ppb(fill_time, phase_budget_ns))) {
     return SourceCondition::kCheckingFrequency;
   }
   const bool is_usable =
@@ -111,11 +128,11 @@ SourceCondition Candidate::check_set(MonotonicTime now, SourceCondition previous
   return is_usable ? SourceCondition::kUsable : SourceCondition::kBoundOverBudget;
 }
 
-double Candidate::compute_rate_tolerance_ppb(bool has_checkpoint, double phase_budget_ns) const {
+double Candidate::compute_rate_tolerance_ppb(Duration fill_time, double phase_budget_ns) const {
   const OscillatorLimits& local = bound_.get_set().value().get_limits();
   const OscillatorLimits& remote = get_reply().status.served.time.get_limits();
   // No measurement narrows the rate below what the declared wander and drift allow.
-  return phase_budget_ns / to_seconds(has_checkpoint ? kRelockFillTime : kFirstLockFillTime) +
+  return phase_budget_ns / to_seconds(fill_time) +
          2 * (local.max_wander_ppb + remote.max_wander_ppb) +
          2 * std::sqrt((local.max_drift_ppb_per_s + remote.max_drift_ppb_per_s) * phase_budget_ns);
 }

@@ -33,6 +33,9 @@ class Candidate {
   [[nodiscard]] double get_bound_ns() const { return bound_ns_; }
   /// Returns whether the source is usable without the node's checkpoint.
   [[nodiscard]] bool is_within_budget() const { return is_within_budget_; }
+  /// Returns when the set was last narrow enough to expose a wrong time of another source. That
+  /// needs neither a lease nor a checked frequency. It is the earliest time after the first lock.
+  [[nodiscard]] MonotonicTime get_narrow_vote_time() const { return narrow_vote_time_; }
   /// Returns whether the parent is in holdover, and passes every other check of a first lock.
   [[nodiscard]] bool can_start_holdover() const { return can_start_holdover_; }
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
@@ -55,8 +58,8 @@ class Candidate {
   [[nodiscard]] SourceCondition check_set(MonotonicTime now, SourceCondition previous,
                                           const std::optional<TimeSet>& checkpoint,
                                           double phase_budget_ns) const;
-  [[nodiscard]] double compute_rate_tolerance_ppb(bool has_checkpoint,
-                                                  double phase_budget_ns) const;
+  [[nodiscard]] double compute_rate_tolerance_ppb(Duration fill_time, double phase_budget_ns) const;
+  void update_vote(MonotonicTime now, bool has_checkpoint, double phase_budget_ns);
 
   ParentSession& session_;
   const SourceBound& bound_;
@@ -72,6 +75,9 @@ class Candidate {
   HoldDown hold_down_;
   MonotonicTime drain_time_ = MonotonicTime::min();
   MonotonicTime rate_agreement_start_;
+  MonotonicTime narrow_vote_time_ = MonotonicTime::min();
+  /// Of the first narrow vote since the source was last unavailable or a suspect.
+  MonotonicTime narrow_vote_start_ = MonotonicTime::max();
   MonotonicTime chain_expiry_ = MonotonicTime::min();  ///< The latest of all replies.
 };
 

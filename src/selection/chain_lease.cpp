@@ -15,6 +15,7 @@ void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
     grandmaster_ = grandmaster;
     grandmaster_start_ = publication_time;
   }
+  if (!is_grandmaster_published_) grandmaster_start_ = publication_time;
   if (origin < std::max(edge_start_, grandmaster_start_)) return;
   if (origin >= edge_start_ + kMaxUnnoticedPause) proven_expiry_ = reply.chain_expiry;
   // One pause may cover all of a younger edge, so its leases only bridge the wait for a proven one.
@@ -25,9 +26,8 @@ void ChainLease::renew(MonotonicTime publication_time, const ParentReply& reply,
 }
 
 void ChainLease::check_publication(ClockIdentity parent, ClockIdentity grandmaster) {
-  if (parent != parent_.clock_identity || grandmaster != grandmaster_) {
-    edge_expiry_ = MonotonicTime::min();
-  }
+  if (parent != parent_.clock_identity) edge_expiry_ = MonotonicTime::min();
+  is_grandmaster_published_ = grandmaster == grandmaster_;
 }
 
 void ChainLease::update_edge(MonotonicTime publication_time, const ParentReply& reply,

@@ -19,8 +19,8 @@ class ChainLease {
   /// Extends the lease from the active parent's `reply`. The clock page names that parent from
   /// `publication_time` on.
   void renew(MonotonicTime publication_time, const ParentReply& reply, SourceTrust trust);
-  /// Takes what the newest committed record names. If the page lags the last renewal, the edge
-  /// starts again.
+  /// Takes what the newest committed record names. If the page lags the last renewal, the edge or
+  /// the wait for the new grandmaster's lease starts again.
   void check_publication(ClockIdentity parent, ClockIdentity grandmaster);
 
   [[nodiscard]] MonotonicTime get_expiry(MonotonicTime now) const { return std::max(expiry_, now); }
@@ -35,6 +35,7 @@ class ChainLease {
   PortIdentity parent_;
   SourceTrust trust_ = SourceTrust::kUnchecked;
   ClockIdentity grandmaster_ = 0;
+  bool is_grandmaster_published_ = true;
   MonotonicTime grandmaster_start_;
   MonotonicTime edge_start_;
   MonotonicTime edge_expiry_ = MonotonicTime::min();

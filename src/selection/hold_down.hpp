@@ -34,6 +34,8 @@ class HoldDown {
     departure_time_ = now;
   }
 
+  [[nodiscard]] bool has_advantage() const { return advantage_ != Advantage::kNone; }
+
   [[nodiscard]] bool has_expired(MonotonicTime now) const {
     if (advantage_ == Advantage::kNone) return false;
     const double backoff = std::exp2(std::max(compute_departure_count(now) - 1, 0.0));

@@ -374,7 +374,8 @@ void ParentFollower::describe_route(Instant now, const Candidate& active, bool h
 void ParentFollower::reset_time(MonotonicTime now) {
   for (TimeSource* source : time_sources_) source->reset_time();
   combiner_.reset_time();
-  first_lock_gate_ = holdover_gate_ = {};
+  first_lock_gate_.reset();
+  holdover_gate_.reset();
   steering_ = Steering{};
   selector_.reset_label(now);
 }

@@ -86,6 +86,9 @@ class ParentFollower {
   /// Null without `has_local_reference`.
   [[nodiscard]] LocalReference* get_reference() { return reference_.get(); }
   [[nodiscard]] double get_max_rate_hz() const { return scheduler_.get_max_rate_hz(); }
+  [[nodiscard]] AwaitedRelay find_awaited_relay(MonotonicTime now) const {
+    return synctree::find_awaited_relay(now, candidates_, config_.port.identity);
+  }
   /// Returns the active parent's Announce, or null.
   [[nodiscard]] const AnnounceRecord* find_active_announce() const;
   /// Sets the members of `status` that describe the parents; `status.clock` must be set.
@@ -127,8 +130,9 @@ class ParentFollower {
   std::uint64_t active_exchange_count_ = 0;
   std::uint32_t session_count_ = 0;
   std::minstd_rand random_engine_;
-  FirstLockGate first_lock_gate_;
-  FirstLockGate holdover_gate_;  ///< The same wait, for a radio's start in holdover.
+  FirstLockGate first_lock_gate_{config_.port.identity};
+  /// The same wait, for a radio's start in holdover.
+  FirstLockGate holdover_gate_{config_.port.identity};
   std::unique_ptr<LocalReference> reference_;
   bool follows_reference_ = false;
   SourceCombiner combiner_;

@@ -168,7 +168,8 @@ Source::FaultState Source::get_fault_state() const {
           status.served.followed_time.has_value(),
           status.draining,
           status.premises.revocation_count,
-          status.premises.revocation_time_ms};
+          status.premises.revocation_time_ms,
+          status.grandmaster.identity};
 }
 
 bool Source::has_urgent_input() const {

@@ -55,10 +55,10 @@ class Source final : public TimeSource {
     friend bool operator==(const LinkKey&, const LinkKey&) = default;
   };
 
-  /// The link's breaks and refutations, and the parent's withdrawals, wider set, draining and
-  /// revocations.
-  using FaultState =
-      std::tuple<std::uint32_t, std::uint32_t, std::uint8_t, bool, bool, std::uint8_t, EditTime>;
+  /// The link's breaks and refutations, and the parent's withdrawals, wider set, draining,
+  /// revocations and grandmaster.
+  using FaultState = std::tuple<std::uint32_t, std::uint32_t, std::uint8_t, bool, bool,
+                                std::uint8_t, EditTime, ClockIdentity>;
 
   [[nodiscard]] FaultState get_fault_state() const;
   /// Returns whether `premises` revoke the source. `radius_ns` is that of the set served with them.

@@ -33,6 +33,16 @@ class CborWriter {
           [&](const auto& state) { write_field(kSourceStateNames.at(value.index()), state); },
           value);
       write_byte(kBreak);
+    } else if constexpr (std::is_same_v<Value, std::string>) {
+      write_word(kLongText, value.size());
+      output_.append(value);
+    } else if constexpr (requires { typename Value::mapped_type; }) {
+      write_byte(kMap);
+      for (const auto& [key, element] : value) {
+        write_value(key);
+        write_value(element);
+      }
+      write_byte(kBreak);
     } else if constexpr (std::ranges::range<Value>) {
       write_byte(kArray);
       for (const auto& element : value) write_value(element);
@@ -48,11 +58,13 @@ class CborWriter {
   }
 
  private:
-  /// The numbers have 64 bits, a text has an 8-bit length, and the containers end at a break.
+  /// The numbers have 64 bits, a field's name has an 8-bit length, and the containers end at a
+  /// break.
   enum InitialByte : std::uint8_t {
     kUnsigned = 0x1B,
     kNegative = 0x3B,
     kText = 0x78,
+    kLongText = 0x7B,
     kArray = 0x9F,
     kMap = 0xBF,
     kFalse = 0xF4,

@@ -82,7 +82,8 @@ SYNCTREE_DEFINE_FIELDS(CombinerState, first_lock_time, grandmaster, steps_remove
                        revocation_time)
 SYNCTREE_DEFINE_FIELDS(Checkpoint, set, time)
 SYNCTREE_DEFINE_FIELDS(CombinerRecord, checkpoint, state, sources, syntonized_set)
-SYNCTREE_DEFINE_FIELDS(CheckpointRecord, page_epoch, oscillator_epoch, combiner, store_time, edits)
+SYNCTREE_DEFINE_FIELDS(CheckpointRecord, page_epoch, oscillator_epoch, combiner, store_time, edits,
+                       surveys_ns, declarations)
 
 /// A `SourceState` is stored as an object with one of these keys.
 inline constexpr std::array kSourceStateNames{"truechimer", "suspect", "refused"};

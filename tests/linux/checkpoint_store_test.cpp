@@ -56,6 +56,12 @@ TEST(CheckpointCodec, RoundTripIsExact) {
   record.combiner.sources[0].step.size_ns = -HUGE_VAL;
   record.combiner.sources.resize(1 + kMaxParentCount + kMaxRemovedSourceCount,
                                  record.combiner.sources[0]);
+  Declarations& declarations = record.declarations.emplace(Declarations{.port = "port"});
+  for (std::size_t index = 0; index < kMaxParentCount; ++index) {
+    const std::string address = "[2001:db8::" + std::to_string(index) + "]:319";
+    record.surveys_ns[address] = {1000, 1200};
+    declarations.parents[address] = {.path = {.max_asymmetry_ns = 20, .floor_window_s = 60}};
+  }
   const std::string data = encode_checkpoint(record);
   EXPECT_TRUE(decode_checkpoint(data) == record);
   EXPECT_LT(data.size(), PageAppendix::kSlotSize / 2);

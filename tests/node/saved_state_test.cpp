@@ -74,6 +74,22 @@ TEST_F(SavedStateTest, StartRestoresOnlyWhatTheDeclarationsImply) {
   EXPECT_TRUE(restart_radio(radio.config, "other port").calibrations.empty());
 }
 
+TEST_F(SavedStateTest, CheckpointKeepsASurveyWithoutTheStateFile) {
+  const auto count_surveys = [&](const NodeConfig& config, const std::string& port) {
+    const SavedState state = SavedState{}.restrict_to(make_declarations(config, port));
+    const Instant now = radio.read_clocks();
+    const Node node(config, NodeStartup{now, 1, radio.record, state, radio.checkpoint}, radio);
+    return node.export_state(now).state.surveys_ns.size();
+  };
+  EXPECT_EQ(count_surveys(radio.config, ""), 1);
+  EXPECT_EQ(count_surveys(radio.config, "other port"), 0);
+  NodeConfig edited_config = radio.config;
+  edited_config.parents[1].path.floor_window_s = 3600;
+  EXPECT_EQ(count_surveys(edited_config, ""), 0);
+  radio.checkpoint.value().store_time.value() -= 1min;  // A restored copy.
+  EXPECT_EQ(count_surveys(radio.config, ""), 0);
+}
+
 TEST_F(SavedStateTest, DiscardIsSavedWithoutALockAndUntilItSucceeds) {
   restart_radio(radio.config);
   SaveSchedule schedule{export_state()};
@@ -100,6 +116,15 @@ TEST(SaveScheduleTest, NewNarrowerOrReplacedCalibrationIsSavedAtOnce) {
     ASSERT_TRUE(schedule.select_state({}, exported));
     schedule.record_result(true);
     EXPECT_FALSE(schedule.select_state({}, exported));
+  }
+}
+
+TEST(SaveScheduleTest, NewOrHigherFloorIsSavedWithoutALock) {
+  SaveSchedule schedule;
+  for (const double floor_ns : {5000, 6000}) {
+    ASSERT_TRUE(schedule.select_state({}, {{.surveys_ns = {{"parent", {floor_ns, 7000}}}}}));
+    schedule.record_result(true);
+    EXPECT_FALSE(schedule.select_state({}, {{.surveys_ns = {{"parent", {floor_ns + 99, 7000}}}}}));
   }
 }
 

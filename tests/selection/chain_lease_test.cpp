@@ -77,6 +77,18 @@ TEST(ChainLeaseTest, IgnoresALeaseIssuedBeforeADelayedPublication) {
   EXPECT_EQ(renew_lease(lease, 1, 1400ms, 1350ms), 1350ms + kLeaseDuration);
 }
 
+TEST(ChainLeaseTest, DelayedPublicationOfAGrandmasterKeepsTheEdge) {
+  ChainLease lease = make_lease();
+  renew_lease(lease, 1, 1000ms, 900ms);
+  renew_lease(lease, 1, 1200ms, 1100ms);
+  renew_lease(lease, 1, 1300ms, 1200ms, 9);
+  lease.check_publication(1, 8);
+  EXPECT_EQ(renew_lease(lease, 1, 1350ms, 1320ms, 9), 1100ms + kLeaseDuration);
+  lease.check_publication(1, 9);
+  EXPECT_EQ(renew_lease(lease, 1, 1380ms, 1340ms, 9), 1100ms + kLeaseDuration);
+  EXPECT_EQ(renew_lease(lease, 1, 1400ms, 1360ms, 9), 1360ms + kLeaseDuration);
+}
+
 TEST(ChainLeaseTest, ReplyWithoutALeaseProvesNoGrandmaster) {
   ChainLease lease;
   for (Duration now = 1s; now <= 3s; now += 100ms) renew_lease(lease, 1, now, now - 50ms);

@@ -1,12 +1,31 @@
-"""Simulates the scenarios in which the bound, and not only the priority, selects a parent."""
+"""Runs the scenarios in which the bound, and not only the priority, selects a parent."""
 
-from lab_commands import read_trace, simulate_scenario
+from itertools import groupby
+
+from lab_commands import read_trace, run_lab, simulate_scenario
 
 
 def test_radio_does_not_oscillate_at_a_marginal_parent(tmp_path):
     report = simulate_scenario("selection/marginal-parent.toml", tmp_path)
     assert report["max_parent_changes"] <= 1
     assert report["locked_ratio"] == 1
+
+
+def test_radio_does_not_oscillate_between_parents_at_the_budget(tmp_path):
+    scenario = "selection/both-at-the-budget.toml"
+    # The bound is mostly over the budget, so the run misses `relock`.
+    report = simulate_scenario(scenario, tmp_path, expected_status=None)
+    assert report["max_parent_changes"] <= 5
+    assert report["violations"]["bound"] == 0
+
+
+def test_real_relay_takes_a_narrower_path_and_returns_after_its_failure(tmp_path):
+    run_lab("run", "selection/live-detour.toml", tmp_path, "--trace", "site")
+    rows = [row for row in read_trace(tmp_path) if row.state == "locked"]
+    changes = [next(group) for _, group in groupby(rows, lambda row: row.parent)]
+    assert [row.parent for row in changes] == ["wide", "second", "wide"]
+    narrowest_ns = min(row.bound_ns for row in rows if row.parent == "second")
+    assert narrowest_ns < 0.6 * changes[0].bound_ns
 
 
 def test_relay_takes_the_path_on_which_its_radios_can_transmit(tmp_path):

@@ -138,7 +138,8 @@ TEST(StatusItem, RejectsInvertedIntervalsAndNegativeLimits) {
 }
 
 TEST(LinkItem, ReplacesTheStatus) {
-  const LinkStatus link = make_status().get_link_status();
+  LinkStatus link = make_status().get_link_status();
+  link.awaited_relay = {0x0102030405060708, 9};
   const Message decoded =
       decode_bytes(encode_bytes({.status = make_status(), .link = link})).value();
   EXPECT_EQ(decoded.link, link);

@@ -38,6 +38,15 @@ void write_set(ByteWriter& data, const TimeSet& set, ReferenceTime origin) {
   write_interval<float>(data, set.get_rate_ppb(), kMaxRatePpb);
 }
 
+LinkStatus read_link(ByteReader& data) {
+  LinkStatus link;
+  link.oscillator_epoch = data.read<std::uint32_t>();
+  link.oscillator_limits = read_oscillator_limits(data);
+  link.max_timestamp_error_ns = read_in_range(data, 0.0, kMaxTimestampErrorNs);
+  link.premises = read_premises_item(data);
+  return link;
+}
+
 }  // namespace
 
 void append_premises_item(ByteWriter& writer, const Premises& premises) {
@@ -61,14 +70,15 @@ Premises read_premises_item(ByteReader& data) {
 [[gnu::flatten]] void append_link_item(ByteWriter& writer, const LinkStatus& link) {
   ByteWriter data = append_extension(writer, Extension::kLink, kLinkSize);
   write_link(data, link);
+  data.write(link.awaited_relay.identity);
+  data.write(link.awaited_relay.hop_count);
+  data.write(std::uint8_t{0});
 }
 
 [[gnu::flatten]] LinkStatus read_link_item(ByteReader& data) {
-  LinkStatus link;
-  link.oscillator_epoch = data.read<std::uint32_t>();
-  link.oscillator_limits = read_oscillator_limits(data);
-  link.max_timestamp_error_ns = read_in_range(data, 0.0, kMaxTimestampErrorNs);
-  link.premises = read_premises_item(data);
+  LinkStatus link = read_link(data);
+  link.awaited_relay.identity = data.read<ClockIdentity>();
+  link.awaited_relay.hop_count = data.read<std::uint8_t>();
   return link;
 }
 
@@ -124,7 +134,7 @@ Premises read_premises_item(ByteReader& data) {
   const Interval followed_rate_ppb = read_interval<float>(data, kMaxRatePpb);
   served.confirmed_radius_ns = read_in_range(data, 0.0F, round_up<float>(kMaxErrorNs));
   served.max_steering_ppb = read_in_range(data, 0U, static_cast<std::uint32_t>(kMaxRatePpb));
-  const LinkStatus link = read_link_item(data);
+  const LinkStatus link = read_link(data);
   if (!data.is_valid()) return;
   status.oscillator_epoch = link.oscillator_epoch;
   status.max_timestamp_error_ns = link.max_timestamp_error_ns;
