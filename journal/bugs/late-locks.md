@@ -52,7 +52,7 @@ So even the unsound changes leave more than half, against a goal of a tenth. In 
 These causes are read from each node's log, and only the switches above were confirmed by a change. Steering toward the middle of the
 set would shorten the first two, but the estimate is documented to stay, and it would add microseconds of real error.
 
-**Tests.** `restarts-in-queue`, `bound-near-budget`, `slow-frequency-check` and `receiver-lost-before-calibration` in
+**Tests.** `restarts-in-queue`, `bound-near-budget`, `slow-frequency-check` (since fixed) and `receiver-lost-before-calibration` in
 scenarios/known-failures/, and the expected failures of tests/system/test_chain_accuracy.py.
 
 ## With reloads, lost files and resets

@@ -1,0 +1,117 @@
+# The tails of a first lock and of a failover
+
+Figures are `simulate` unless they say `run`. "Before" is 3cbc77d7.
+
+## Why live radios lost their first lock
+
+At full size the last lasting lock began after 18 to 19 s, and `simulate` with the same seed lost no lock. The first guess was a burst just after a
+weak frequency check. Starting the simulated nodes 0.6 to 2 s late did not show that.
+
+Three full-size runs (`run`) traced 400 relays and 3,200 radios, through `bench/sweep/list_lock_losses.py`:
+
+| Losses of lock among the traced nodes | 1 | 2 | 3 |
+|---|---|---|---|
+| Relays | 0 | 0 | 0 |
+| Radios, before the grandmaster's crash | 27 | 10 | 4 |
+| Radios, about 1.5 s after the crash | 27 | 81 | 13 |
+| With a bound over the budget | 0 | 0 | 0 |
+| `all_stably_locked_s` | 23.5 (void) | 16.5 | 17.9 |
+
+Every loss was an expired lease, for at most 0.7 s, and the longest of each second was at depth 6 to 8. So both tails have one cause: **a change of grandmaster**.
+
+- The new identity must reach the radio's page, and then a lease that left the grandmaster after that. Live, the identity took about 1 s to depth 8, and
+  late ticks shorten the old lease. `simulate` has neither the poll interval nor late ticks, and took 0.68 s.
+- A cold start had such changes without any fault. Each first-level relay kept the grandmaster that became usable first, so the tree began on both. Radios then
+  moved between the two halves, and the relays returned to their preferred grandmaster after the hold-down, at 22 s.
+
+| Change | Gain |
+|---|---|
+| A quiet relay has no edge, so it takes its preferred parent without a hold-down | All six first-level relays start on one grandmaster |
+| Replies name the new grandmaster at once, not after the page's activation | With the next two rows, the identity reaches radios at depth 8 after 0.40 s in the median, not 0.68 s; relays after 0.30 s, not 0.53 s |
+| A page that lags only the grandmaster delays the wait for its lease, and no longer restarts the edge | By reading, 200 ms at 14% of the hops |
+| A radio decides at its next tick when a reply names another grandmaster | By reading, up to 125 ms |
+
+The second row removes a rule of [the lease](lease-and-loop-rule.md). It predates the rule that an identity needs a lease from after the edge's start, which already
+shows that the edge is on the page. Each child proves its own lease anyway.
+
+Rejected: taking a new parent's grandmaster without that proof, which saves a third trip. It holds only by the checker's allowance for a chain that has just broken.
+
+## The first lock's wait
+
+| Wait | Change | Gain |
+|---|---|---|
+| Every voter had to pass the frequency check and have a lease | A vote needs only a confirmed set within the budget | Power-cycled carrier, seeds 1, 3 and 5: 14.0, 14.2 and 11.6 s became 8.7 to 12.3 s |
+| A voter in a burst is narrow only just after a lucky packet | A vote stays counted, and the horizon runs from the first vote | Seeds 1 and 3: 9.5 and 8.9 s |
+| The frequency check took up to 50 s on a wide link | A horizon after its vote, a source gets the tolerance of a re-lock | `slow-frequency-check`: over 30 s became 15.2 s |
+| Parents that are descendants | Link-only replies name the awaited relay | 15 s became under 4 s beyond the quiet period |
+
+A burst that lasts from the start still delays a node with one narrow and one wide parent, by up to a horizon. Locking on the narrow one would be faster, and wrong if that one is.
+
+Options for the descendants:
+
+| Option | Result |
+|---|---|
+| Do not await a parent that is also a client | Siblings are clients too, and have their own parents. It misses grandchildren |
+| Do not await deeper parents | Both neighbours of a ring's gateway are deeper, and may bring the other grandmaster's vote. The gateway would lock to a wrong grandmaster that it now refuses |
+| Each unlocked relay passes down the lowest identity that blocks it | Chosen. It ends a wait only in a deadlock, and breaks that at one relay. It costs 10 bytes of the link item |
+
+## Reversing a ring
+
+Each relay moved only when its neighbour had a lease, and then waited for its own: one trip along the whole new chain for each hop. A label turns fresh as soon as
+the neighbour has moved, so relays now follow that, and all await one lease. A ring of 64 re-locks in 5.8 s; without this change, in 39.4 s.
+
+## Two parents at the budget
+
+A change to a source within the budget was immediate. If the active one is over by less than a tenth, and the other about as wide, the short hold-down now applies.
+
+| `both-at-the-budget`, budget in ns | 1,380 | 1,420 | 1,450 | 1,500 |
+|---|---|---|---|---|
+| Parent changes: before; after | 33; 5 | 52; 3 | 23; 3 | 1; 0 |
+| `locked_ratio`: before; after | 0.003; 0.001 | 0.030; 0.016 | 0.41; 0.26 | 0.987; 0.980 |
+
+So the oscillation did gain some lock, where the parents have different grandmasters and cannot narrow each other.
+
+## Restarts
+
+The clock page's file now holds the surveys, with their declarations, and a new or clearly higher floor is saved to the state file at once, even without a lock.
+
+Raw samples are not stored. Each source's set is already restored, with its rate, and no sample outlives a power cycle or says much after minutes.
+The slow restarts of chain-9 (`bench/sweep/chain_restarts.py`) have outages of up to 300 s.
+
+## `relock` misses on the same schedules
+
+0.7.0 wrote 4,000 schedules (`sweep --count 4000 --seed 551001 --save-all`), and `bench/sweep/count_misses.py` ran them on each version.
+
+| Schedules with | 0.7.0 | Before | After |
+|---|---|---|---|
+| A `relock` miss | 203 | 212 | RESULT_MISSES |
+| An avoidable one | 107 | 104 | RESULT_AVOIDABLE |
+
+`bench/sweep/classify_misses.py` on the avoidable ones, before most of these changes:
+
+| Count | The node that causes the wait | In the 18 that were read |
+|---|---|---|
+| 22 | In holdover, over twice the budget | Mostly a calibration on a changeable route that does not apply. That is new since 0.7.0 |
+| 21 | In holdover, within twice the budget | Not read |
+| 13 | Its set is within the budget, and its clock is not in the middle | Jitter, slots or a one-way queue |
+| 7 | Within the budget, but not for long enough to pass the hysteresis | Jitter |
+| 18 | Free-running, over the budget | A queue since the start, or 1 Hz on a slotted link |
+| 3 | Free-running with a usable source | Two were the bug below; one waited for a majority |
+| 8 | Others | |
+
+**A PHC reset during a revocation left a node free-running for good.** A revoked record's rate spans the whole offset limit. The allowed step grows by 100 ppm,
+and that rate's error, which is subtracted, grew faster. Continuing the old time is a holdover, and needs no such margin.
+
+## Steered ladder
+
+It transmits late because each first step loses microseconds by an unknown amount, so the phase's history no longer narrows the rate. An unsteered ladder needs 26.5 s
+for 100 ppb. A steered one needs about that after its steps, and a level cannot step before its parent serves. This is by reading, and was not changed.
+
+## Tests whose ceilings held for one packet timing
+
+| Scenario | Before, by seed | After |
+|---|---|---|
+| `own-step-beyond-offset-limit`, `relock`, 12 seeds | 1 to 3 | 0 to 2 |
+| `small-own-ramp-ends-during-pause`, `frequency`, 12 seeds | 4 to 8 | 4 to 8 |
+| `late-step-detection-in-burst`, failing seeds of 6 | 4 | 1 |
+| `surveys-behind-loaded-switches`, `relock`, 4 seeds | 2 to 5 | 3 to 8. With seed 1, the third relay is locked for 320 s instead of 1 s, so it has more locks to lose |
