@@ -84,8 +84,8 @@ The slow restarts of chain-9 (`bench/sweep/chain_restarts.py`) have outages of u
 
 | Schedules with | 0.7.0 | Before | After |
 |---|---|---|---|
-| A `relock` miss | 203 | 212 | RESULT_MISSES |
-| An avoidable one | 107 | 104 | RESULT_AVOIDABLE |
+| A `relock` miss | 203 | 212 | See below |
+| An avoidable one | 107 | 104 | See below |
 
 `bench/sweep/classify_misses.py` on the avoidable ones, before most of these changes:
 

@@ -40,8 +40,8 @@ def get_bound_ns(parent: dict[str, str]) -> float:
 def find_cause(statuses: Statuses, node: str, second: int, budget_ns: float) -> tuple[str, str]:
     """Returns the cause of a wait, and the node at which it arises."""
     for _ in range(10):
-        status = statuses.get((node, second))
-        if not status or not status["parents"]:
+        status = statuses.get((node, second), {})
+        if not status.get("parents"):
             return "no path", node
         if status["state"] == "locked":
             return "short locks", node
@@ -54,7 +54,11 @@ def find_cause(statuses: Statuses, node: str, second: int, budget_ns: float) -> 
     state = status["state"]
     bound_ns = get_bound_ns(parent) if state == "free-running" else float(status["bound_ns"])
     ratio = bound_ns / budget_ns
-    width = next(name for name, limit in (("within", 1), ("near", 2), ("far over", 1e99)) if min(ratio, 3) <= limit)
+    width = next(
+        name
+        for name, limit in (("within", 1), ("near", 2), ("far over", 1e99))
+        if min(ratio, 3) <= limit
+    )
     return f"{state}, {parent['condition']}, {width} the budget", node
 
 
@@ -65,7 +69,9 @@ def classify_schedule(lab: Path, schedule: Path) -> tuple[str, str] | None:
         subprocess.run([lab, "simulate", schedule, *options], capture_output=True, check=False)
         report = json.loads(Path(directory, "report.json").read_text())
         statuses = read_statuses(Path(directory, "nodes.log"))
-    miss = next((entry for entry in report["first_violations"] if entry["promise"] == "relock"), None)
+    miss = next(
+        (entry for entry in report["first_violations"] if entry["promise"] == "relock"), None
+    )
     if miss is None:
         return None
     start_s, end_s = (int(float(text)) for text in re.findall(r"[\d.]+", miss["detail"])[:2])
@@ -85,7 +91,9 @@ def main() -> None:
     arguments = parser.parse_args()
     descriptions = defaultdict(list)
     with ThreadPoolExecutor(arguments.threads) as executor:
-        results = executor.map(lambda path: classify_schedule(arguments.lab, path), arguments.schedules)
+        results = executor.map(
+            lambda path: classify_schedule(arguments.lab, path), arguments.schedules
+        )
         for cause, description in filter(None, results):
             descriptions[cause].append(description)
     for cause, members in sorted(descriptions.items(), key=lambda item: -len(item[1])):

@@ -24,8 +24,8 @@ def test_real_relay_takes_a_narrower_path_and_returns_after_its_failure(tmp_path
     rows = [row for row in read_trace(tmp_path) if row.state == "locked"]
     changes = [next(group) for _, group in groupby(rows, lambda row: row.parent)]
     assert [row.parent for row in changes] == ["wide", "second", "wide"]
-    narrowest_ns = min(row.bound_ns for row in rows if row.parent == "second")
-    assert narrowest_ns < 0.6 * changes[0].bound_ns
+    narrowest_ns = min(row.bound_ns for row in rows if row.bound_ns and row.parent == "second")
+    assert narrowest_ns < 0.6 * (changes[0].bound_ns or 0)
 
 
 def test_relay_takes_the_path_on_which_its_radios_can_transmit(tmp_path):
