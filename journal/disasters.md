@@ -28,6 +28,9 @@ below that server, in the schedules under 0.95. The shares are of all radio-seco
 The other end of a ring's link often still has the floor that a relay has lost. Passing it on was not built: all links survey at once, so it
 helps only if every link of the path has a surviving end, and a regional power cut takes both.
 
+With the final generator, `sweep --disasters --count 100 --seed 2` has no unsafe schedule. Its recovery is 0; 1; 13 s on commissioned links, and 0; 61; 65 s on surveyed ones.
+On those schedules, the mean `transmit_ratio` rose from 0.956 to 0.964, and from 0.927 to 0.928, with centering and the other changes of the same day. None fell by over 0.015.
+
 ## Centering
 
 In a one-way queue, one end of the set stays and the other grows. The estimate stays near true time, so the bound is the whole growth, although the set's radius is half of it.

@@ -17,7 +17,7 @@ The real fault is older: the contradiction shows only at the relay's clients, wh
 | 8928 | The same: a relay follows a false edit of 31 µs for 240 s, while a client refuses it | 7; 12; 1 |
 | 8274 | Two relays list each other and a grandmaster. The one with the false limit locks first, so the other stays free-running, and never serves the set that would contradict it | 0; 12; 0 |
 | 6262 | The same, until the other relay locks at 11.2 s, which is 0.7 s after the checker's limit | 0; 8; 1 |
-| 10308 | A radio's own link is 326 ns false. Its two sets overlap, and its bound is a few ns false. Only a program over all packets of the cycle finds the contradiction | 9; 12; no client, so no change |
+| 10308 | A radio's own link is 326 ns false. Its two sets overlap, and its bound is a few ns false. Only a program over all packets of the cycle finds the contradiction | 9; 12; 10. It has no client, so it stays open |
 
 0.7.0 is as wrong in 8274 and 6262. It passes because it has no link-only sessions, so no packets close the cycle and the checker excuses it.
 
@@ -34,7 +34,7 @@ The evidence is the relay's own time before an edit, or that the client is a con
 The objection travels in the grant request, so it costs no packet, and the fast path does not see it. A relay that covers it also serves the time that it follows,
 so the objection goes on. It ends with the client's grant, a horizon after the last contradiction, or at the relay's next revocation.
 
-Schedule 1612 now fails on 3 of 100 seeds.
+Schedule 1612 now fails on 3 of 100 seeds, which were not traced. In `known-failures/relays-outvote-own-grandmaster`, only the edited relay still locks to the false time; the two below it no longer do.
 
 ## Cost
 
