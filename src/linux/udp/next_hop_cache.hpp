@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/endpoint_hash.hpp"
+#include "core/prefetch.hpp"
 #include "linux/udp/frame_header.hpp"
 
 namespace synctree {
@@ -29,7 +30,7 @@ class NextHopCache {
                                                 const IpAddress& local_address,
                                                 MonotonicTime now) const;
   void prefetch_entry(const Endpoint& client) const {
-    __builtin_prefetch(&entries_[compute_first_index(client)]);
+    prefetch_object(entries_[compute_first_index(client)]);
   }
   [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
 
