@@ -180,8 +180,10 @@ The relay's medians are 13% and 8% above the last ones, and chronyd's 27% and 12
 - An exchange costs 6.7 to 6.8 µs split and 5.9 to 6.7 on plain veth, against chronyd's 13.1 and 11.2. That is a ratio of 1.95 and 1.7 at equal shares of the core.
   But chronyd may use the whole core at any latency, and the relay's last passing trials used 74 to 90%.
 - Three split trials completed every exchange and failed only the 10 ms latency limit, at 79 to 90% of the core.
-- In `perf` on plain veth, the kernel has 76% and the daemon 23%. The largest part of the latter is the lookup of the next hop, at 4%. Twice chronyd needs about 5.6 µs split, so
-  nearly all of the daemon's share would have to go.
+- In `perf` on plain veth, the kernel has 76% and the daemon 23%. Twice chronyd needs about 5.6 µs split, so most of the daemon's share would have to go.
+
+That profile also showed 4.1% in the lookup of the next hop: GCC had removed its prefetch, as a call without effect. With the prefetch, the lookup takes 1.1%, and the
+function that prefetches 1.3%. Capacity was not measured again.
 
 On Debian 12's Linux 6.1, under emulation, a radio locks through the fast path on a VLAN, an active-backup bond and a VLAN on that bond, also across
 failovers. The package test repeats the last two. Hardware timestamps on either are untested.

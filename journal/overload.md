@@ -30,6 +30,8 @@ The table keeps a count for each distinct stream, so the level is a bisection ov
 - A grant used to survive a dip of the estimate. Base rates keep that property for a dip of 10%, or a relay near its limit would slow its radios at every dip.
 - Clients that vanish hold their grants for 10 s, which would have restored rates too late. After 5 s of silence a client keeps only its reservation.
 - A rate limiter with a fixed burst count stays blocked for seconds when its period shrinks. The burst is now a fixed duration.
+- Each change of a standard client's grant restarted its burst of 64 replies, which undid the change for 8 s. With 7,000 such clients that keep sending at 16 Hz, the median latency
+  was 99 ms. With a burst of 4 it is 2.8 ms, and the slowest gets 5.5 Hz (`run`, one trial each, on a saturated host).
 
 ## Figures
 

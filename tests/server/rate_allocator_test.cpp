@@ -176,7 +176,7 @@ TEST_F(RateAllocatorTest, AnswersAClientThatIgnoresItsLimitOnlyNearThatLimit) {
     run_for(7'812'500ns);
     for (const auto client : {standard, radio}) send_delay_req(client, ++sequence_id);
   }
-  EXPECT_NEAR(count_sent(MessageType::kDelayResp, standard), 64 + 183, 5);
+  EXPECT_NEAR(count_sent(MessageType::kDelayResp, standard), 4 + 183, 5);
   EXPECT_LE(count_sent(MessageType::kSync, radio), 360);
 }
 

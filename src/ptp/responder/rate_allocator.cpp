@@ -19,8 +19,10 @@ constexpr int kMaxGrantBatchSize = 64;
 /// and queues compress the intervals further.
 constexpr int kRateTolerance = 2;
 constexpr int kStandardBurstCount = 64;
-/// ptp4l ignores an unsolicited grant, so a lowered rate has only an eighth as tolerance.
+/// ptp4l ignores an unsolicited grant, so a lowered rate has only an eighth as tolerance,
+/// and a burst that lets it apply within a second.
 constexpr int kLoweredToleranceDivisor = 8;
+constexpr int kLoweredBurstCount = 4;
 
 /// Returns the highest level for which `fits` holds, or 0.
 ServiceLevel find_highest_level(const auto& fits) {
@@ -183,10 +185,11 @@ bool RateAllocator::try_acquire_reply(MonotonicTime now, Grantee& grantee) const
     return grantee.request_limiter.try_acquire(now, period, burst_count);
   }
   const Duration period = grantee.delay_resp.get_period();
-  const bool is_lowered = grantee.delay_resp.log_interval > grantee.requested_delay_log_interval;
-  return grantee.request_limiter.try_acquire(
-      now, is_lowered ? period - period / kLoweredToleranceDivisor : period / kRateTolerance,
-      kStandardBurstCount);
+  if (grantee.delay_resp.log_interval > grantee.requested_delay_log_interval) {
+    return grantee.request_limiter.try_acquire(now, period - period / kLoweredToleranceDivisor,
+                                               kLoweredBurstCount);
+  }
+  return grantee.request_limiter.try_acquire(now, period / kRateTolerance, kStandardBurstCount);
 }
 
 double RateAllocator::get_radio_limit_hz() const {
