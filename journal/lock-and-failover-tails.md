@@ -76,16 +76,19 @@ So the oscillation did gain some lock, where the parents have different grandmas
 The clock page's file now holds the surveys, with their declarations, and a new or clearly higher floor is saved to the state file at once, even without a lock.
 
 Raw samples are not stored. Each source's set is already restored, with its rate, and no sample outlives a power cycle or says much after minutes.
-The slow restarts of chain-9 (`bench/sweep/chain_restarts.py`) have outages of up to 300 s.
+The restarts of `bench/sweep/chain_restarts.py` have outages of up to 300 s, and half are power cycles. Before the stored surveys, 2 of 40 on surveyed links took over 30 s
+(at most 36 s), and 2 of 100 on commissioned ones (at most 41 s). A prototype ended those with 128 exchanges a second on an unlocked node.
 
 ## `relock` misses on the same schedules
 
 0.7.0 wrote 4,000 schedules (`sweep --count 4000 --seed 551001 --save-all`), and `bench/sweep/count_misses.py` ran them on each version.
 
-| Schedules with | 0.7.0 | Before | After |
-|---|---|---|---|
-| A `relock` miss | 203 | 212 | See below |
-| An avoidable one | 107 | 104 | See below |
+| Schedules with | 0.7.0 | Before | Before, the first 2,300 by name | After, the same |
+|---|---|---|---|---|
+| A `relock` miss | 203 | 212 | 118 | 111 |
+| An avoidable one | 107 | 104 | 63 | 56 |
+
+The last run was stopped there, with no unsafe schedule. It has the other changes of that hour too, but not yet the calibration that stays on a jittery link.
 
 `bench/sweep/classify_misses.py` on the avoidable ones, before most of these changes:
 
