@@ -40,7 +40,8 @@ Wrong guesses:
   their clients by half, which gave three incidents. The later rows of the manual's table, and the grouping by ancestor, came from those cases.
 
 `./run bench fleet phase` (`run`, 200 daemons, bursts on half of the relays): one incident, "relay-7 is 3.8 µs behind", with its 48 radios, in the last 25 of 40
-snapshots. No other node was named in any.
+snapshots. No other node was named in any. With `--shift-ns 0`, none of 40 snapshots had such an incident.
+The live 30,000 radios were not run: a hosted radio reports only as a whole daemon, which by estimate needs twice this host's cores.
 
 ## Figures
 
@@ -55,6 +56,9 @@ Two other benchmarks used the rest of the 32 cores.
 | The page or one radio, three viewers: median, p99, worst | 41 s at 90,000 | 0.03, 0.6, 0.9 s | 2; 0.3 s |
 | `commission` of 608,000 links: tmpfs; ext4 | | 64 s; 147 s | 60; 15 s |
 | `plan` after one new row, commissioned, on tmpfs; after one moved radio | 13 to 16 s | 7.5 s; 11.5 s | 10; 2 s |
+
+After these figures, `commission` got the processes for the surveys, one `syncfs` instead of 300,000 calls of `fsync`, and parallel renames. Their gain is
+not measured on an idle host. At a load average of 90 to 130 on 32 cores, with capped surveys, `commission` took 117 s on tmpfs and the alert 25 s.
 
 An alert waits for the next refresh of `serve` and its duration, for a scrape of `serve`, and for the 5 s of its rule. A hung relay adds two timeouts of 1.5 s.
 
