@@ -9,3 +9,36 @@ One machine holds 30,000 live radios, so only more machines can answer these.
    Where does the time go after a cold start, a grandmaster's death and a power cut of a third?
 
 The smallest cluster for the second has about 60 machines of 8 cores, at 5,000 radios each. It is started only if the first passes.
+
+## carrier on separate machines
+
+Four runs (`run`), on shared virtual machines of 8 cores, in this order. All are void. None had a violation of a safety promise.
+
+| Hosts, seed | Stolen CPU, by host | Last lock; last stable lock | Worst error | Void because |
+|---|---|---|---|---|
+| 6, 1 | 2 to 7% | 12.1; 12.1 s | Not sampled | Two gateways' sockets overflowed |
+| 6, 2 | 1 to 14% | 10.7; 10.7 s | 117 ns | One gateway's socket overflowed |
+| 6, 2, other machines | 4 to 28% | 13.4; 20.6 s | 114 ns | Five hosts were late, three of them in the first 5 s |
+| 9, 2 | 4 to 36% | 29.5 s; none | 516 ns | Every host was late; crossings took up to 2.8 s, and 550 re-locks were late |
+
+The datagram transport removed the earlier cause: in the first two runs no host was void for its crossings, whose p99 was 8 to 56 ms.
+They overflowed because the gateway asked for 4 MiB, about 80 ms of its traffic, so raising `net.core.rmem_max` changed nothing. It now asks for 64 MiB, and the third run dropped no bundle.
+
+The last two runs met machines whose hosts were oversubscribed. More machines did not help, because the steal rose to a mean of 17 to 19%.
+A second of measured speed predicts that badly: at nine hosts, it gave one host 1,083 radios and another 5,337, which then had the most waiting processes.
+
+Where the time of the second run went; the cold start's limit is 5.5 s with this protocol:
+
+| Phase | Half done, s | 90% | All | Last host | User | Kernel | Interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| connect | -0.62 | -0.56 | -0.56 | 3 | 78.6% | 0.5% | 0.1% | 0.0% | 0.7% | 20.1% |
+| prepare | -0.10 | 0.00 | 0.00 | 0 | 9.9% | 8.6% | 0.0% | 0.0% | 2.5% | 79.0% |
+| wait | 0.00 | 0.00 | 0.00 | 5 | 0.2% | 0.0% | 0.0% | 0.0% | 0.2% | 99.6% |
+| warmup | 60.00 | 60.07 | 60.07 | 0 | 34.0% | 14.4% | 2.7% | 0.0% | 4.8% | 44.1% |
+| measure | 119.94 | 120.00 | 120.00 | 0 | 31.5% | 12.6% | 2.6% | 0.0% | 5.4% | 48.0% |
+| stop | 120.42 | 120.60 | 120.60 | 2 | 4.3% | 17.5% | 0.8% | 0.0% | 0.9% | 76.5% |
+| merge | 120.88 | 121.13 | 121.13 | 0 | 1.2% | 3.1% | 0.7% | 0.0% | 1.3% | 93.6% |
+| check | 122.16 | 122.16 | 122.16 | 0 | 11.8% | 1.0% | 0.0% | 0.0% | 0.2% | 87.0% |
+| Every radio locked | 9.57 | 10.68 | 10.68 | 1 |  |  |  |  |  |  |
+
+The run of 300,000 was not started, because one late host of 60 voids it.
