@@ -74,3 +74,9 @@ misses. [An earlier trial](live-capacity.md#an-arena-for-each-radio) found no ga
 **Not built.** One kernel socket for all radios of a host, with UDP segmentation between it and each relay, should
 remove much of the kernel's share, and is the only way to 16 cores that we see. A radio would then have no socket of its
 own, and a packet no pass of its own through the kernel.
+
+## Are the late re-locks of carrier-chaos the product's?
+
+A full-size `run` of 0.7.0 on a saturated machine was void, with 1,957 late re-locks. Starvation alone gives the same. A `run` of carrier.toml, which has no event, with 1,689 hosted radios
+on a saturated machine had 927 in 70 s. Its radio hosts got 0.34 cores, `exchange_ratio` was 0.36, and all relays stayed locked from 20 s on. A radio that misses its lease every few seconds never has the 10 s of lock that `relock` requires.
+A `simulate` of carrier-chaos with all relays and `radio_scale = 0.01` has none, and its slowest re-lock takes 2.35 s. So none is known to be the product's, but the full-size live run has not been repeated.

@@ -26,5 +26,8 @@ Worst error of a vendor radio after the warm-up, with seed 1. `run` uses Debian'
 |---|---|---|
 | `vendor-site.toml`: a site at depth 8, bursts of 2 ms, a grandmaster's death, two relay crashes and a pause | 96 ns; the site itself 85 ns | 90 ns; 79 ns |
 | `vendor-no-site.toml`: on the access link, 30 s | 0.73 ms | 0.50 ms |
+| `carrier-vendor.toml`: 6,166 sites and 24,664 vendor radios, three failures | | 131 ns, always at class 6; the sites 118 ns |
+
+The last took 51 CPU minutes on six threads of a saturated machine, and did not finish within 90 s on 32 idle cores. It has not been profiled. A site wakes twice for each Sync of each port.
 
 Of 300 sweep schedules with seed 4001, 53 had sites, and none broke `announced_class` or `early_service`.
