@@ -121,7 +121,7 @@ TEST(Simulator, StartLacksOnlyTheDeletedFile) {
   for (const std::string file : {"state", "checkpoint", "page"}) {
     const NodeStartup startup = restart_radio_after(
         fmt::format("at_s = 41, action = 'delete_files', files = ['{}']", file));
-    EXPECT_EQ(startup.saved_state.declarations.has_value(), file != "state");
+    EXPECT_EQ(startup.saved_state.evidence.has_value(), file != "state");
     EXPECT_EQ(startup.checkpoint.has_value(), file != "page");  // The page holds it.
     EXPECT_EQ(startup.previous_record.value_or(ClockRecord{}).has_locked, file != "page");
   }

@@ -54,9 +54,6 @@ def test_chain_relocks_after_a_restart(node, disk, outage_s, commissioned, tmp_p
     event = dict(at_s=1900, action="crash", nodes=[node], disk=disk, duration_s=outage_s)
     scenario_path = write_chain(tmp_path, event, commissioned)
     relock_s = simulate_scenario(scenario_path, tmp_path)["max_relock_s"]
-    if (node, disk, commissioned) == ("relay-7", "empty", False):
-        assert 30 < relock_s <= 74
-        pytest.xfail("a deep relay without its state file must survey its link again")
     assert relock_s <= 30
 
 
