@@ -72,6 +72,7 @@ class Checker::Implementation {
     const PublishedStatus& status = monitor.clock.get_status_log().get_current();
     const std::uint32_t exchange_count =
         monitor.exchanges.observe_sample(sample.time, status, failure_log);
+    if (sample.reading) monitor.exchanges.observe_bounds(sample.time, *sample.reading);
     if (sample.time >= scenario_.warmup) {
       monitor.active_exchange_count += exchange_count;
       monitor.errors.observe_sample(sample, elapsed);

@@ -12,6 +12,10 @@ namespace {
 constexpr double kMaxRadioRateShare = 1.25;
 constexpr double kMaxRelayRateShare = 2;
 constexpr double kRelaySurveyRateHz = 128;
+/// A bound needs more packets while its ratio to a limit is in this range.
+constexpr Interval kNeedRatios{0.67, 2.5};
+/// From the end of a need until the last window with a raised rate has closed.
+constexpr Duration kRateReturnTimeout = 120s;
 
 template <typename Value, std::size_t Size>
 void push_front(std::array<Value, Size>& values, Value value) {
@@ -84,7 +88,18 @@ std::uint32_t ExchangeMonitor::observe_sample(ScenarioTime time, const Published
   return active_count;
 }
 
-void ExchangeMonitor::record_total_share(const Extremum& share) {
+void ExchangeMonitor::observe_bounds(ScenarioTime time, const ClockReading& reading) {
+  const bool has_need =
+      reading.state == ClockState::kFreeRunning ||
+      kNeedRatios.contains(reading.bound_ns / scenario_->phase_budget_ns) ||
+      kNeedRatios.contains(reading.bound_ns / kUsableBoundNs) ||
+      kNeedRatios.contains(reading.frequency_bound_ppb / kTransmitFrequencyBoundPpb);
+  const ScenarioTime second = std::chrono::floor<std::chrono::seconds>(time);
+  if (has_need && std::exchange(need_second_, second) != second)
+    need_spans_ += Span(second, second + kRateReturnTimeout);
+}
+
+void ExchangeMonitor::record_total_share(const Extremum& share, double raised_share) {
   if (share.value <=
       (scenario_->nodes[node_].role == Role::kRadio ? kMaxRadioRateShare : kMaxRelayRateShare)) {
     return update_maximum(max_share_, share);
@@ -93,13 +108,16 @@ void ExchangeMonitor::record_total_share(const Extremum& share) {
     peaks_.push_back({{close_times_[1], share.time}, share});
   }
   RatePeak& peak = peaks_.back();
-  peak = {{peak.span.lower(), share.time}, share.value > peak.share.value ? share : peak.share};
+  peak = {{peak.span.lower(), share.time},
+          share.value > peak.share.value ? share : peak.share,
+          std::max(peak.unraised_share, share.value - raised_share)};
 }
 
-std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistory& history) const {
+std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistory& history,
+                                                             const SpanSet& need_spans) const {
   std::optional<Extremum> maximum = max_share_;
   const bool is_radio = scenario_->nodes[node_].role == Role::kRadio;
-  for (auto [span, share] : peaks_) {
+  for (auto [span, share, unraised_share] : peaks_) {
     SpanSet surveys;
     double survey_rate_hz = 0;
     for (const ParentLink& parent : scenario_->nodes[node_].parents) {
@@ -114,6 +132,7 @@ std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistor
         survey_rate_hz += is_radio ? kSurveyRateHz : kRelaySurveyRateHz;
       surveys += link_surveys;
     }
+    if (contains(need_spans, span)) share.value = unraised_share;
     if (contains(surveys, span)) share.value -= survey_rate_hz / scenario_->get_rate_hz(node_);
     update_maximum(maximum, share);
   }
@@ -127,9 +146,11 @@ void ExchangeMonitor::close_second(ScenarioTime time) {
     const double expected_count = rate_hz * to_seconds(time - close_times_[counts.size()]);
     return Extremum{std::reduce(counts.begin(), counts.end()) / expected_count, node_, time};
   };
+  raised_counts_.front() = static_cast<float>(
+      std::fdim(active_counts_.front(), rate_hz * to_seconds(time - close_times_[1])));
   // The second after a lock is left out: the standbys' grants are still being lowered.
   if (close_times_.back() > std::max(scenario_->warmup, unlocked_time_ + 1s))
-    record_total_share(compute_share(total_counts_));
+    record_total_share(compute_share(total_counts_), compute_share(raised_counts_).value);
   // The first second with a parent is left out: the grant is still being raised to the full rate.
   const Span window(close_times_[active_counts_.size()], time);
   if (parent_ != kNoNode &&
@@ -142,6 +163,7 @@ void ExchangeMonitor::close_second(ScenarioTime time) {
   }
   push_front(active_counts_, 0U);
   push_front(total_counts_, 0U);
+  push_front(raised_counts_, 0.0F);
   second_end_ = std::chrono::floor<std::chrono::seconds>(time) + 1s;
 }
 

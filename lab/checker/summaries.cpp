@@ -145,6 +145,8 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
   const Scenario& scenario = history.get_scenario();
   Metrics metrics;
   std::uint64_t sent_packet_count = 0;
+  SpanSet need_spans;
+  for (const NodeMonitor& monitor : monitors) need_spans += monitor.exchanges.get_need_spans();
   for (NodeIndex node = 0; node < monitors.size(); ++node) {
     const NodeMonitor& monitor = monitors[node];
     sent_packet_count += monitor.sent_packet_count;
@@ -152,7 +154,8 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
     const Extremum parent_changes = count_parent_changes(history, node);
     update_maximum(metrics.max_parent_changes, parent_changes);
     if (scenario.nodes[node].role == Role::kRelay) {
-      update_maximum(metrics.max_relay_rate_share, monitor.exchanges.find_max_rate_share(history));
+      update_maximum(metrics.max_relay_rate_share,
+                     monitor.exchanges.find_max_rate_share(history, need_spans));
     }
     update_minimum(metrics.min_bound_slack_ns, monitor.clock.get_min_bound_slack_ns());
     if (scenario.nodes[node].role == Role::kGrandmaster) continue;
@@ -168,7 +171,8 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
                    monitor.errors.get_wander().get_max_abs_error_ns());
     update_maximum(metrics.max_frequency_error_ppb, totals.max_frequency_error_ppb);
     update_maximum(metrics.max_radio_parent_changes, parent_changes);
-    update_maximum(metrics.max_radio_rate_share, monitor.exchanges.find_max_rate_share(history));
+    update_maximum(metrics.max_radio_rate_share, monitor.exchanges.find_max_rate_share(
+                                                     history, monitor.exchanges.get_need_spans()));
     update_minimum(metrics.min_rate_share, monitor.exchanges.get_min_rate_share());
   }
   compute_means(scenario, monitors, metrics);

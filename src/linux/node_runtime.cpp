@@ -240,7 +240,10 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     return accepts_timestamps_ && is_check_conclusive_;
   }
   void handle_timeout(Instant now) override { node_.handle_timeout(now); }
-  void handle_load(const ServerLoad& load) override { node_.set_server_load(load); }
+  void handle_load(const ServerLoad& load) override {
+    node_.set_server_load(load);
+    for (const auto& worker : workers_) node_.record_client_need(worker->get_high_need_time());
+  }
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return node_.get_next_timeout(); }
   [[nodiscard]] MonotonicTime get_next_schedule_time() const override {
     return node_.get_next_schedule_time();

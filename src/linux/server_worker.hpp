@@ -48,6 +48,7 @@ class ServerWorker final : private TransportHandler {
   /// Rethrows the exception that ended the thread, if any.
   void check_thread();
 
+  [[nodiscard]] MonotonicTime get_high_need_time() const { return server_.get_high_need_time(); }
   void accumulate_counters(NodeStatus& status) const;
   void accumulate_counters(RuntimeCounters& counters) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;

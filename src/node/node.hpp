@@ -81,6 +81,8 @@ class Node {
   void set_server_load(const ServerLoad& load);
   /// Takes the objections that the servers of other threads have received.
   void set_worker_objections(ClientObjections objections);
+  /// Takes `Server::get_high_need_time` of a server that runs on another thread.
+  void record_client_need(MonotonicTime time);
   /// Accepts the time of the most preferred suspect that answers. Returns false if there is none.
   bool adopt_suspect(Instant now);
   /// Discards the knowledge of time and starts a new, free-running page epoch.

@@ -29,6 +29,7 @@ struct ParentStatus {
   GrandmasterData grandmaster;
   std::uint8_t local_priority = 0;
   double rate_hz = 0;
+  double requested_rate_hz = 0;                 ///< The server may allow less.
   std::optional<double> offset_ns;              ///< The source's time minus the published time.
   std::optional<double> bound_ns;               ///< Bound from this source alone.
   std::optional<double> frequency_ppb;          ///< The source's rate against the local oscillator.
@@ -63,6 +64,7 @@ struct NodeStatus {
   bool disputed = false;  ///< Alarm: sources or the checkpoint contradict each other.
   std::uint64_t active_exchange_count = 0;  ///< Exchanges completed with active parents.
   std::uint64_t parent_change_count = 0;
+  RateNeed rate_need = RateNeed::kUnstated;  ///< As stated to the active parent.
   PortCounters port;
   ServerCounters server;
   std::vector<ParentStatus> parents;

@@ -207,7 +207,7 @@ void ParentFollower::select_parent(Instant now) {
 }
 
 TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, bool has_locked) {
-  scheduler_.record_lock_state(now.monotonic, now.oscillator < record.lock_expiry);
+  scheduler_.record_clock(now, record);
   select_parent(now);
   const Candidate* const active = selector_.get_active();
   // A reference whose declared error exceeds the budget only limits a holdover.
@@ -416,6 +416,7 @@ void ParentFollower::describe_parents(Instant now, NodeStatus& status) const {
   status.parent_change_count = parent_change_count_;
   if (const FrequencyReference* reference = combiner_.get_frequency_reference())
     status.frequency_reference = reference->get_state(now.monotonic);
+  status.rate_need = scheduler_.get_need();
   if (reference_) status.local_reference = reference_->get_status(now, status.clock);
   for (const auto& source : sources_) {
     const Candidate& candidate = source->get_candidate();

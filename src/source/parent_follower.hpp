@@ -65,6 +65,7 @@ class ParentFollower {
   void send_replacements(MonotonicTime now) { scheduler_.send_replacements(now); }
   /// The objections of this node's clients count for the next `decide_state`.
   void add_objections(MonotonicTime now, const ClientObjections& objections);
+  void record_client_need(MonotonicTime time) { scheduler_.record_client_need(time); }
   /// `record` is the newest committed record of the clock page.
   [[nodiscard]] TimeState decide_state(Instant now, const ClockRecord& record, bool has_locked);
   /// Returns whether a source has missed a reply or reported a fault since `decide_state`.

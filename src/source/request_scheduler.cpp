@@ -1,6 +1,9 @@
 #include "source/request_scheduler.hpp"
 
 #include <algorithm>
+#include <utility>
+
+#include "core/transmit_limits.hpp"
 
 #include "path/route_proof_rate.hpp"
 
@@ -18,10 +21,19 @@ constexpr Duration kMaxMoveDuration = 10s;
 constexpr int kProbedStandbyCount = 2;
 constexpr double kExchangesBetweenProbes = 56;
 constexpr double kMaxSurveyRateHz = 64;
-/// A relay's margin adds to the bound of its whole subtree, and relays are few.
-constexpr double kMaxRelaySurveyRateHz = 128;
+constexpr double kMaxRateHz = 128;
+/// A client sends a request at least once a second, and a server's workers report less often.
+constexpr Duration kClientNeedLifetime = 3s;
 /// After this time at the full rate, a link's rate interval is limited by the oscillators' drift.
 constexpr Duration kAcquisitionDuration = 60s;
+
+/// A higher rate would shorten a survey, which would then fit into a shorter queue.
+double compute_max_rate(const FloorSurvey* survey) {
+  return survey != nullptr &&
+                 to_seconds(survey->get_window()) * kMaxSurveyRateHz < kSurveyExchangeCount
+             ? kMaxSurveyRateHz
+             : kMaxRateHz;
+}
 
 /// Returns a rate that a grant can state, or 0 if the link needs no survey. A source that is not
 /// needed now gets that rate only for its first survey.
@@ -30,10 +42,8 @@ double compute_survey_rate(const Candidate& source, bool is_needed, bool is_rela
   const FloorSurvey* const survey = source.get_bound().get_link().value().get_survey();
   if (survey == nullptr || (!is_needed && survey->compute_progress() == 1)) return 0;
   const double rate_hz = survey->compute_useful_rate_hz();
-  // The higher rate must not shorten a survey, which would then fit into a shorter queue.
-  const bool fills_window =
-      to_seconds(survey->get_window()) * kMaxSurveyRateHz >= kSurveyExchangeCount;
-  const double max_rate_hz = is_relay && fills_window ? kMaxRelaySurveyRateHz : kMaxSurveyRateHz;
+  // A relay's margin adds to the bound of its whole subtree, and relays are few.
+  const double max_rate_hz = is_relay ? compute_max_rate(survey) : kMaxSurveyRateHz;
   return rate_hz > 0 ? std::min(std::exp2(std::ceil(std::log2(rate_hz))), max_rate_hz) : 0;
 }
 
@@ -56,6 +66,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
                                      const Candidate& primary, bool has_working_parent,
                                      bool follows_reference) {
   if (primary.get_session().get_unanswered_count() >= 2) probe_standbys(now, primary);
+  if (now >= next_update_time_) update_controller(now, primary, follows_reference);
 
   max_rate_hz_ = 0;
   const bool is_relay = config_.role == Role::kRelay;
@@ -80,7 +91,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
         follows_reference ||
         (!is_primary && !is_destination &&
          (has_working_parent || session.get_service().get_grant_age(now) > kTrialDuration));
-    double rate_hz = is_primary ? config_.rate_hz : compute_standby_rate(*source, primary);
+    double rate_hz = is_primary ? controller_.get_rate_hz(config_.rate_hz)
+                                : compute_standby_rate(*source, primary);
     // The server has reserved the base rate for a standby.
     if (is_destination || is_acquiring(now, *source)) {
       rate_hz =
@@ -90,6 +102,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
         rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget(), is_relay));
     if (is_primary && !follows_reference) rate_hz = std::max(rate_hz, compute_proof_rate(primary));
     max_rate_hz_ = std::max(max_rate_hz_, rate_hz);
+    session.set_base_rate(config_.rate_hz);
     session.set_acquiring(is_primary && source->get_condition() != SourceCondition::kUsable);
     session.send_requests(
         now, tick_period,
@@ -100,7 +113,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
                      .short_exchange = !has_keyless_clocks && session.can_use_short_exchange(),
                      .accepts_sparse_timestamps = !has_survey(*source),
                      .accepts_link_only = true,
-                     .rate_need = RateNeed::kNormal,
+                     .rate_need = is_primary ? controller_.get_need() : RateNeed::kNormal,
                      .overflow_distance = is_destination ? overflow_distance : std::uint8_t{0}},
          .objection = source->get_bound().get_objection()});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
@@ -115,9 +128,51 @@ void RequestScheduler::send_replacements(MonotonicTime now) {
   }
 }
 
-void RequestScheduler::record_lock_state(MonotonicTime now, bool is_locked) {
-  is_locked_ = is_locked;
-  if (is_locked) lock_time_ = now;
+void RequestScheduler::record_clock(Instant now, const ClockRecord& record) {
+  is_locked_ = now.oscillator < record.lock_expiry;
+  if (is_locked_) lock_time_ = now.monotonic;
+  if (!record.has_locked) return;
+  // A slew yields to the frequency limit, so it does not count.
+  const double frequency_bound_ppb =
+      record.max_wander_ppb < kMaxTransmitFrequencyPpb
+          ? record.compute_frequency_bound_ppb(now.oscillator, record.rate_ppb)
+          : HUGE_VAL;
+  need_ratio_ = std::max(need_ratio_.value_or(0),
+                         compute_need_ratio(record.compute_bound_ns(now.oscillator),
+                                            frequency_bound_ppb, config_.phase_budget_ns));
+}
+
+std::optional<double> RequestScheduler::take_need_ratio(const Candidate& primary) {
+  const std::optional<double> clock_ratio = std::exchange(need_ratio_, {});
+  // Without a chain to a grandmaster, the bound grows at any rate.
+  if (primary.get_condition() < SourceCondition::kCheckingFrequency) return std::nullopt;
+  return clock_ratio.value_or(
+      compute_need_ratio(primary.get_bound_ns(), HUGE_VAL, config_.phase_budget_ns));
+}
+
+void RequestScheduler::update_controller(MonotonicTime now, const Candidate& primary,
+                                         bool follows_reference) {
+  next_update_time_ = now + RateController::kUpdatePeriod;
+  RateController::Input input{.need_ratio = take_need_ratio(primary),
+                              .has_client_in_need = now < client_need_time_ + kClientNeedLifetime,
+                              .base_rate_hz = config_.rate_hz,
+                              .max_rate_hz = kMaxRateHz,
+                              .is_relay = config_.role == Role::kRelay};
+  input.delays_lock = is_acquiring(now, primary) && input.need_ratio &&
+                      primary.get_condition() != SourceCondition::kUsable;
+  for (const auto& source : sources_) {
+    if (source != &primary || follows_reference) source->get_session().get_gain_meter() = {};
+  }
+  RateGainMeter& meter = primary.get_session().get_gain_meter();
+  if (!meter.is_started()) controller_.change_link();
+  if (primary.is_available() && !follows_reference) {
+    const LinkBound& link = primary.get_bound().get_link().value();
+    if (const std::optional<LinkSet> set = link.compute_set(link.get_exchange_time()))
+      meter.set_link_rate(set->get_rate_ppb().widen(set->get_limits().max_wander_ppb));
+    input.gain = meter.take_gain();
+    input.max_rate_hz = compute_max_rate(link.get_survey());
+  }
+  controller_.update_rate(input);
 }
 
 // Any candidate may be the first to lock the node, and a first lock needs a majority of them.

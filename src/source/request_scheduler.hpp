@@ -3,6 +3,7 @@
 
 #include "node/node_config.hpp"
 #include "selection/candidate.hpp"
+#include "source/rate_controller.hpp"
 
 namespace synctree {
 
@@ -17,14 +18,21 @@ class RequestScheduler {
   void send_requests(MonotonicTime now, Duration tick_period, const Candidate& primary,
                      bool has_working_parent, bool follows_reference);
   void send_replacements(MonotonicTime now);
-  /// Call at each decision.
-  void record_lock_state(MonotonicTime now, bool is_locked);
+  /// Call at each decision, with the newest record of the clock page.
+  void record_clock(Instant now, const ClockRecord& record);
+  /// Records that an active client of this node stated a high need at `time`.
+  void record_client_need(MonotonicTime time) {
+    client_need_time_ = std::max(client_need_time_, time);
+  }
 
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }
   /// Returns the highest rate of the last `send_requests`.
   [[nodiscard]] double get_max_rate_hz() const { return max_rate_hz_; }
+  [[nodiscard]] RateNeed get_need() const { return controller_.get_need(); }
 
  private:
+  void update_controller(MonotonicTime now, const Candidate& primary, bool follows_reference);
+  [[nodiscard]] std::optional<double> take_need_ratio(const Candidate& primary);
   [[nodiscard]] double compute_standby_rate(const Candidate& standby,
                                             const Candidate& primary) const;
   [[nodiscard]] bool is_acquiring(MonotonicTime now, const Candidate& source) const;
@@ -35,6 +43,10 @@ class RequestScheduler {
   double max_rate_hz_ = 0;
   bool is_locked_ = false;
   MonotonicTime lock_time_ = MonotonicTime::min();  ///< Of the last decision with a lock.
+  RateController controller_;
+  std::optional<double> need_ratio_;  ///< The peak of the published clock since the last update.
+  MonotonicTime client_need_time_ = MonotonicTime::min();
+  MonotonicTime next_update_time_ = MonotonicTime::min();
   MonotonicTime next_probe_time_ = MonotonicTime::min();
   MonotonicTime replacement_time_ = MonotonicTime::max();  ///< The earliest of all sessions.
 };

@@ -294,6 +294,7 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
                       .falseticker_reason = bound_.get_falseticker_reason(),
                       .rate_hz = session_.get_rate_hz(),
                       .exchange_count = session_.get_exchange_count()};
+  status.requested_rate_hz = session_.get_requested_rate_hz();
   status.key_id = session_.get_key_id();
   status.local_priority = session_.get_config().local_priority;
   status.floor_window_s = session_.get_config().path.floor_window_s;

@@ -15,6 +15,24 @@ Json measure_script(const Script& script, std::string_view events = "") {
   return build_report(scenario, {}, run_script(scenario, script));
 }
 
+TEST(Metrics, RateShareOmitsOnlyAnActiveRateThatWasRaisedForNeed) {
+  const auto measure_share = [](NodeIndex node_in_need, ScenarioTime raised_until,
+                                std::uint32_t standby_exchange_count = 0) {
+    return measure_script([=](ScriptedRead& read) {
+             if (read.matches(node_in_need, 30s, 40s)) read.frequency_bound_ppb = 90;
+             if (!read.matches(kRadio, 45s, raised_until)) return;
+             read.exchange_count = 4;
+             read.weighted_standbys = 0b10;
+             read.standby_exchange_count = standby_exchange_count;
+           })["max_radio_rate_share"]
+        .get<double>();
+  };
+  EXPECT_NEAR(measure_share(kRadio, 140s), 1, 0.02);
+  EXPECT_NEAR(measure_share(kRadio, 140s, 1), 2, 0.02);
+  EXPECT_NEAR(measure_share(kRadio, 170s), 4, 0.01);
+  EXPECT_NEAR(measure_share(kRelayA, 140s), 4, 0.01);
+}
+
 TEST(Metrics, CoverOnlyRadiosAfterTheWarmup) {
   Json report = measure_script([](ScriptedRead& read) {
     if (read.matches(kRadio, 0s, 5s)) read.state = ClockState::kFreeRunning;

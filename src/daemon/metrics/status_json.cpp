@@ -105,6 +105,7 @@ Json encode_source(const ParentStatus& parent) {
           {"flags", encode_flags(parent.grandmaster.time_properties)},
           {"steps_removed", parent.grandmaster.steps_removed},
           {"rate_hz", parent.rate_hz},
+          {"requested_rate_hz", parent.requested_rate_hz},
           {"offset_ns", encode_number(parent.offset_ns)},
           {"bound_ns", encode_number(parent.bound_ns)},
           {"frequency_ppb", encode_number(parent.frequency_ppb)},
@@ -159,6 +160,7 @@ Json encode_status(const NodeStatus& status, const RuntimeCounters& counters) {
           {"granted_capacity_ratio", status.server.granted_capacity_ratio},
           {"radio_timestamp_ratio", status.server.radio_timestamp_ratio},
           {"radio_rate_limit_hz", status.server.radio_rate_limit_hz},
+          {"rate_need", static_cast<int>(status.rate_need)},
           {"counters", encode_counters(status, counters)},
           {"local_reference", encode_reference(status)},
           {"sources", std::move(sources)}};

@@ -125,6 +125,9 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   ++reply_count_;
   if (!request.report.empty() && order != RequestOrder::kEarlier)
     store_report(now, *grantee, request);
+  if (const auto& session = grantee->session;
+      session && !session->is_standby && session->rate_need == RateNeed::kHigh)
+    high_need_time_.store(now, std::memory_order_relaxed);
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_delay_resp(*grantee, request, *packet.receive_time,
                                  admission_.select_overflow_distance(now, *grantee));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <vector>
 
@@ -86,6 +87,10 @@ class Server {
   /// Like `get_next_timeout`, without the dithered replies.
   [[nodiscard]] MonotonicTime get_next_schedule_time() const;
 
+  /// Returns when an active client with a high need last sent a request. Any thread may call it.
+  [[nodiscard]] MonotonicTime get_high_need_time() const {
+    return high_need_time_.load(std::memory_order_relaxed);
+  }
   [[nodiscard]] ServerCounters get_counters() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
   [[nodiscard]] const ClientObjections& get_objections() const {
@@ -113,6 +118,7 @@ class Server {
   ReplyQueue pending_replies_;
   std::minstd_rand random_;
   MonotonicTime last_event_time_;  ///< Of the last message or timeout.
+  std::atomic<MonotonicTime> high_need_time_{MonotonicTime::min()};
   std::uint64_t reply_count_ = 0;
   /// The schedule runs behind by the time that the last request was queued. Otherwise a backlog
   /// would send each Sync before its request is read, and so raise the cost of an exchange.

@@ -27,8 +27,9 @@ class LossMonitor {
   [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
 
   /// Returns whether more requests are unanswered than the link's usual loss explains.
-  [[nodiscard]] bool is_silent() const {
-    return unanswered_count_ >= kMinSilentRequestCount &&
+  /// `rate_ratio` is the request rate over the configured one.
+  [[nodiscard]] bool is_silent(double rate_ratio = 1) const {
+    return unanswered_count_ >= kMinSilentRequestCount * rate_ratio &&
            std::pow(loss_ratio_, unanswered_count_) < kFalseSilenceProbability;
   }
 

@@ -46,6 +46,7 @@ void ParentSession::send_requests(MonotonicTime now, Duration tick_period,
   const bool is_announce_overdue = is_third_party() && now < announce_.get_expiry() &&
                                    now + kOverdueAnnounceMargin >= announce_.get_expiry();
   service_->maintain_grants(now, demand, losses_.is_starved(now) || is_announce_overdue);
+  requested_rate_hz_ = demand.rate_hz;
   if (!service_->is_granted(now)) {
     rate_hz_ = 0;
     request_credit_ = 1;
@@ -124,6 +125,7 @@ void ParentSession::describe_working_set(WorkingSet& working_set) const {
   if (get_unanswered_count() == 0) return;
   working_set.add_object(config_.delay_asymmetry_ns);
   matcher_.describe_working_set(working_set);
+  working_set.add_object(gain_meter_);
   working_set.add_object(reply_receive_time_);
 }
 
@@ -243,6 +245,7 @@ MessageResult ParentSession::handle_reply(MonotonicTime now, const Message& mess
       link_reply.status.oscillator_epoch != link_reply_->status.oscillator_epoch) {
     if (!is_newest) return {};
     matcher_.discard_remote_times();
+    gain_meter_ = {};
     unconfirmed_samples_.clear();
     confirmed_time_ = epoch_start_time_ = get_request_receive_time(message);
     epoch_arrival_time_ = now;
@@ -330,7 +333,7 @@ SampleList ParentSession::admit_samples(SampleList samples) {
     hold_samples(samples);
     return {};
   }
-  for (Sample& sample : samples) sample = correct_asymmetry(sample);
+  for (Sample& sample : samples) sample = release_sample(sample);
   if (unconfirmed_samples_.empty()) return samples;
   const SampleList released = release_samples(reply_receive_time_);
   samples.insert(samples.begin(), released.begin(), released.end());
@@ -346,7 +349,7 @@ SampleList ParentSession::release_samples(RemoteTime end_time) {
   SampleList released;
   for (const Sample& sample : std::exchange(unconfirmed_samples_, {})) {
     if (sample.remote_time <= end_time) {
-      released.push_back(correct_asymmetry(sample));
+      released.push_back(release_sample(sample));
     } else if (sample.remote_time < end_time + kLeaseDuration) {  // Else the clock stepped back.
       unconfirmed_samples_.push_back(sample);
     }
@@ -354,7 +357,8 @@ SampleList ParentSession::release_samples(RemoteTime end_time) {
   return released;
 }
 
-Sample ParentSession::correct_asymmetry(Sample sample) const {
+Sample ParentSession::release_sample(Sample sample) {
+  gain_meter_.add_sample(sample);
   sample.remote_time += round_to_duration(config_.delay_asymmetry_ns);
   return sample;
 }

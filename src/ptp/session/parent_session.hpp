@@ -12,6 +12,7 @@
 #include "ptp/session/loss_monitor.hpp"
 #include "ptp/session/parent_config.hpp"
 #include "ptp/session/parent_service.hpp"
+#include "ptp/session/rate_gain_meter.hpp"
 #include "ptp/session/replacement_schedule.hpp"
 #include "ptp/session/sync_phase.hpp"
 
@@ -83,11 +84,14 @@ class ParentSession {
   void request_probe() { request_credit_ = 1; }
   /// A server that is short of transmit timestamps gives an acquiring client more of them.
   void set_acquiring(bool is_acquiring) { is_acquiring_ = is_acquiring; }
+  /// A parent counts as silent no sooner than it would at `rate_hz`, whatever the present rate.
+  void set_base_rate(double rate_hz) { base_rate_hz_ = rate_hz; }
   /// States whether the node has a set from this parent, which may stem from an earlier process.
   void set_has_time(bool has_time) { has_time_ = has_time; }
   /// Discards unfinished exchanges, because the local oscillator may have jumped.
   void discard_exchanges() {
     matcher_ = {};
+    gain_meter_ = {};
     unconfirmed_samples_.clear();
   }
   void cancel_grants() { service_->cancel_grants(); }
@@ -101,6 +105,7 @@ class ParentSession {
   [[nodiscard]] bool can_use_short_exchange() const {
     return config_.short_exchange && !has_two_step_clock_;
   }
+  [[nodiscard]] RateGainMeter& get_gain_meter() { return gain_meter_; }
   [[nodiscard]] const ParentService& get_service() const { return *service_; }
   [[nodiscard]] std::optional<Premises> take_signaled_premises() {
     return service_->take_premises();
@@ -114,9 +119,12 @@ class ParentSession {
   /// Returns the key that authenticated the parent's last message, or 0.
   [[nodiscard]] std::uint32_t get_key_id() const { return key_id_; }
   [[nodiscard]] double get_rate_hz() const { return rate_hz_; }
+  [[nodiscard]] double get_requested_rate_hz() const { return requested_rate_hz_; }
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
   [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
-  [[nodiscard]] bool is_silent() const { return losses_.is_silent(); }
+  [[nodiscard]] bool is_silent() const {
+    return losses_.is_silent(std::max(rate_hz_ / base_rate_hz_, 1.0));
+  }
   void describe_working_set(WorkingSet& working_set) const;
 
  private:
@@ -146,11 +154,14 @@ class ParentSession {
   void hold_samples(const SampleList& samples);
   /// Returns the held samples that the parent stamped until `end_time`.
   [[nodiscard]] SampleList release_samples(RemoteTime end_time);
-  [[nodiscard]] Sample correct_asymmetry(Sample sample) const;
+  /// Measures `sample`, and returns it corrected for the known asymmetry.
+  [[nodiscard]] Sample release_sample(Sample sample);
 
   std::unique_ptr<ParentService> service_;
   TimestampToken token_prefix_;
   double rate_hz_ = 0;
+  double requested_rate_hz_ = 0;
+  double base_rate_hz_ = HUGE_VAL;
   double request_credit_ = 1;
   Duration lease_age_{};      ///< Of the newest reply, until `align_requests` has used it.
   Duration response_time_{};  ///< Of the last reply; an upper limit on the round trip.
@@ -170,6 +181,7 @@ class ParentSession {
   std::optional<LinkReply> link_reply_;
   std::optional<ParentReply> reply_;
   ExchangeMatcher matcher_;
+  RateGainMeter gain_meter_;
   ParentConfig config_;
   AnnounceFilter announce_filter_;
   AnnounceRecord announce_;
