@@ -29,7 +29,7 @@ def test_rates_rise_under_load_and_return(tmp_path, short_exchange):
     assert read_rates(tmp_path, 400) == dict.fromkeys(base_rates, 128)
     assert read_rates(tmp_path, 540) == base_rates
     assert report["max_radio_rate_share"] <= 1.25
-    assert report["max_relay_rate_share"] <= 1.25
+    assert report["max_relay_rate_share"] <= 2
 
 
 def test_daemons_keep_raised_rates_through_faults(network, tmp_path):

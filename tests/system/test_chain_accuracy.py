@@ -121,13 +121,7 @@ def test_chain_stays_locked_with_kernel_timestamps(seed, declaration, tmp_path):
         if is_surveyed
         else ["--seed", seed]
     )
-    report = simulate_scenario(
-        tmp_path / "chain.toml", tmp_path, *options, expected_status=None if is_surveyed else 0
-    )
-    if is_surveyed:
-        assert sum(report["violations"].values()) == report["violations"]["relock"] <= 16
-        assert report["locked_ratio"] <= 0.95
-        pytest.xfail("nine surveyed links with kernel timestamps exceed the budget")
+    report = simulate_scenario(tmp_path / "chain.toml", tmp_path, *options)
     assert report["locked_ratio"] > 0.95
 
 

@@ -34,11 +34,11 @@ def test_thread_count_changes_no_output_byte(tmp_path):
 
 
 def test_packet_rate_counts_both_directions_after_the_warmup(tmp_path):
-    options = "--duration-s 200 --set warmup_s=180 --set commissioned=true --set relay_rate_hz=16"
-    run_lab("simulate", CHAIN_PATH, tmp_path, *options.split())
+    options = "--duration-s 200 --set warmup_s=180 --set commissioned=true --set relay_rate_hz=128"
+    run_lab("simulate", CHAIN_PATH, tmp_path, *options.split(), "--set=radio_rate_hz=128")
     report = read_report(tmp_path)
     link_count = report["relay_count"] + report["radio_count"]
-    assert report["packets_per_s"] == pytest.approx(2 * 16 * link_count, rel=0.15)
+    assert report["packets_per_s"] == pytest.approx(2 * 128 * link_count, rel=0.15)
 
 
 def test_seed_changes_every_output(tmp_path):
