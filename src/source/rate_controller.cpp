@@ -85,7 +85,7 @@ void RateController::update_rate(const Input& input) {
     raised_rate_hz_ = input.max_rate_hz;
     surplus_age_ = 0;
   } else if (excess_ratio >= 0 && gain_ns >= kRaisingGainNs && link_age_ >= kMinLinkAge &&
-      rate_age_ >= kRaisingDelay) {
+             rate_age_ >= kRaisingDelay) {
     // A grant can state only a power of two.
     raised_rate_hz_ = std::exp2(std::floor(std::log2(rate_hz)) + 1);
     rate_age_ = 0;

@@ -23,7 +23,8 @@ class RateController {
     /// The peak since the last update; empty while no parent could narrow the bound.
     std::optional<double> need_ratio;
     bool has_client_in_need = false;
-    bool delays_lock = false;  ///< The parent serves, and only a narrower set is missing for a lock.
+    bool delays_lock =
+        false;  ///< The parent serves, and only a narrower set is missing for a lock.
     std::optional<RateGain> gain;
     double base_rate_hz = 0;
     double max_rate_hz = 0;
