@@ -1,6 +1,8 @@
 #include "source/rate_controller.hpp"
 
+#include <array>
 #include <cmath>
+#include <span>
 
 #include "core/transmit_limits.hpp"
 
@@ -11,12 +13,11 @@ namespace {
 constexpr double kMaxReachableRatio = 2.5;
 constexpr double kNormalNeedRatio = 0.6;
 constexpr double kHighNeedRatio = 0.8;
-/// Relays are few, and each narrows a whole subtree, so a radio raises its rate after them.
-constexpr double kRadioRaisingRatio = 0.9;
 /// Halving the rates of a whole chain widens its bound by about this share of the limit.
 constexpr double kRatioHysteresis = 0.12;
-constexpr double kRaisingGainNs = 12;
-constexpr double kLoweringGainNs = kRaisingGainNs / 3;
+constexpr double kMinGainNs = 12;
+/// A raised rate stays until its gain is this much smaller than the one that raises it.
+constexpr double kGainHysteresisFactor = 3;
 constexpr double kMinDownstreamRatio = 0.75;
 constexpr double kFilterGain = 1.0 / 8;
 
@@ -36,6 +37,19 @@ RateNeed classify_need(double need_ratio) {
   if (need_ratio >= kHighNeedRatio) return RateNeed::kHigh;
   return need_ratio >= kNormalNeedRatio ? RateNeed::kNormal : RateNeed::kLow;
 }
+
+/// A rate rises from `need_ratio` and `gain_ns`, and stays from `held_need_ratio`.
+struct Threshold {
+  double need_ratio = 0;
+  double held_need_ratio = 0;
+  double gain_ns = 0;
+};
+
+constexpr std::array kRelayThresholds{
+    Threshold{kHighNeedRatio, kHighNeedRatio - kRatioHysteresis, kMinGainNs}};
+/// A radio's packets narrow only its own bound, so it needs a large gain until it is off the air.
+constexpr std::array kRadioThresholds{Threshold{0.9, 0.9 - kRatioHysteresis, 3 * kMinGainNs},
+                                      Threshold{1, 0.96, kMinGainNs}};
 
 }  // namespace
 
@@ -72,20 +86,23 @@ void RateController::update_rate(const Input& input) {
   const bool can_gain =
       input.need_ratio && input.gain && mean_gain_.downstream_ratio >= kMinDownstreamRatio;
   const double gain_ns = can_gain ? mean_gain_.radius_ns : 0;
-  const double excess_ratio =
-      has_client_in_need_
-          ? 0
-          : input.need_ratio.value_or(0) - (input.is_relay ? kHighNeedRatio : kRadioRaisingRatio);
-  if (excess_ratio >= -kRatioHysteresis && gain_ns >= kLoweringGainNs) surplus_age_ = 0;
+  const double need_ratio = has_client_in_need_ ? kHighNeedRatio : input.need_ratio.value_or(0);
+  bool needs_more = false;
+  for (const Threshold& threshold :
+       input.is_relay ? std::span<const Threshold>{kRelayThresholds} : kRadioThresholds) {
+    needs_more |= need_ratio >= threshold.need_ratio && gain_ns >= threshold.gain_ns;
+    if (need_ratio >= threshold.held_need_ratio &&
+        gain_ns * kGainHysteresisFactor >= threshold.gain_ns)
+      surplus_age_ = 0;
+  }
 
   const double rate_hz = get_rate_hz(input.base_rate_hz);
   lock_delay_ = input.delays_lock ? lock_delay_ + 1 : 0;
   if (lock_delay_ > (input.is_relay ? kMaxRelayLockDelay : kMaxRadioLockDelay) &&
-      gain_ns >= kRaisingGainNs) {
+      gain_ns >= kMinGainNs) {
     raised_rate_hz_ = input.max_rate_hz;
     surplus_age_ = 0;
-  } else if (excess_ratio >= 0 && gain_ns >= kRaisingGainNs && link_age_ >= kMinLinkAge &&
-             rate_age_ >= kRaisingDelay) {
+  } else if (needs_more && link_age_ >= kMinLinkAge && rate_age_ >= kRaisingDelay) {
     // A grant can state only a power of two.
     raised_rate_hz_ = std::exp2(std::floor(std::log2(rate_hz)) + 1);
     rate_age_ = 0;
