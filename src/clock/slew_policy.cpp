@@ -40,6 +40,8 @@ constexpr double kTransmitMarginPpb = 8;
 // reached the maximum offset, the clock returns most of the way, so that the radio does not flap.
 constexpr double kMaxCenteringOffsetNs = 250;
 constexpr double kMaxStartOffsetNs = 100;
+/// Covers the growth of the bound until the next update. A wider margin reaches the offset sooner.
+constexpr double kCenteringMarginPpb = 1;
 
 /// The estimated rate is rarely off by more than a third of its interval's radius. A slew that only
 /// keeps a radio on the air takes what that leaves of the carrier's limit.
@@ -99,11 +101,11 @@ double compute_centering_slew_ppb(const ClockRecord& record, double offset_ns,
   const Interval error_ppb =
       record.slow_rate_ppb.shift(-record.rate_ppb).widen(record.max_wander_ppb);
   const double excess_ppb =
-      error_ppb.get_magnitude() - (kMaxTransmitFrequencyPpb - kTransmitMarginPpb);
+      error_ppb.get_magnitude() - (kMaxTransmitFrequencyPpb - kCenteringMarginPpb);
   const double max_slew_ppb =
       std::min(std::abs(error_ppb.get_midpoint()), compute_max_centering_ppb(record));
   const double direction = std::copysign(1.0, error_ppb.get_midpoint());
-  if (excess_ppb <= 0 || excess_ppb > max_slew_ppb + kTransmitMarginPpb / 2 ||
+  if (excess_ppb <= 0 || excess_ppb > max_slew_ppb + kCenteringMarginPpb / 2 ||
       -direction * offset_ns > (is_transmitting ? kMaxCenteringOffsetNs : kMaxStartOffsetNs))
     return 0;
   return direction * std::min(excess_ppb, max_slew_ppb);

@@ -1,0 +1,78 @@
+# Rates that follow the need
+
+## The problem
+
+On queueing links, most of a bound's excess over the declared limits is the wait for a packet near the floor, and more packets shorten it.
+cold-front with real slack was usable 0.2 of the time, and commissioned chain-9 0.03. Eight times the rate everywhere would cost carrier
+eight times its packets for 2% of its p99.
+
+## The design
+
+Two independent questions decide, and the server then grants only what is spare.
+
+**Does a bound need it?** The ratio of a node's bounds to 1.5 µs, 100 ppb and the phase budget, where a limit that is over 2.5 times away does not count.
+A client states the ratio in three levels. A relay passes on its active clients' high level without a dwell of its own, because dwells would add up along a chain.
+
+**Would this link narrow?** `RateGainMeter` tracks each edge of the link's phase interval twice, from the even and from the odd samples. Half their distance is what
+halving the rate would cost.
+
+| Other measure | Why not |
+|---|---|
+| Radius less that of an unqueued exchange | It counts a standing queue, which no rate narrows, and needs the true floor |
+| The same against the recent lowest round trip | It is negative on chain-9, where the two directions' minima beat any single exchange |
+| Raise, and compare the bound | Bursts move the bound more than a doubling does |
+
+## Figures
+
+`simulate`; ratios are means. 0.7.0's behaviour is from two seeds, and so is the column for the rates alone.
+
+| Scenario | Figure | Fixed rates | Rates alone | With centering, ten seeds |
+|---|---|---|---|---|
+| cold-front, 81 ns + 160 ppm of slack, an hour of survey | Usable; transmit | 0.21; 0.11 | 1.00; 0.81 | CFC |
+| cold-front, 50 ns | Usable; transmit | 0.66; 0.47 | 1.00; 0.91 | CFX |
+| chain-9, commissioned, 50 ns | Usable | 0.03 | 0.97 | 0.988 |
+| G.8261 case 12, 50 ns | Usable; worst error | 0.34; 248 ns | 0.60; 414 ns | 0.982; 1,341 ns |
+| hard-links, 50 ns | Transmit | 0.53 | 0.89 | 0.967 |
+
+The nine-hop surveyed chain with kernel timestamps now locks throughout. It was mostly unlocked.
+
+### A radio's threshold
+
+carrier with 81 ns + 160 ppm of slack and no survey, 768 radios, one seed each. A seventh of its radios are near 1.5 µs, on links that gain 12 to 20 ns.
+
+| A radio raises its rate | Radios' exchanges | `bound_p99_ns` |
+|---|---|---|
+| Never | 1 | 1,471 |
+| From 90% of the limit, for 6 ns | 2.05 | 1,442 |
+| From 90%, for 12 ns | 1.18 | 1,456 |
+| From 90% for 36 ns, and from 100% for 12 ns, which ships | 1.01 | 1,450 |
+
+72 of the 400 relays go to 128 Hz. That is 14,000 packets a second: 1.2% of the full-size network's, but 18% with 768 radios.
+
+## Wrong guesses
+
+- A threshold of 6 ns also raised links without jitter: a wide declared asymmetry widens the rate interval, so one period of growth is that much.
+- With a 30 s dwell from the start, each radio's wide first bound made all relays above it raise their rates. A link under 30 s old now has no dwell.
+- Four lost replies at 128 Hz are 31 ms, which would make a short pause a failover. Silence is now timed at the configured rate.
+
+## Centering
+
+Centering the time with only the ordinary 16 s slew needed a target of 1,200 ns for case 12 (0.98; 0.79 at 1,400 ns). Letting a jittery link move by more than
+800 ns gained 0.02 on two seeds, and was dropped. For the frequency, on cold-front with four seeds:
+
+| Design | Transmit | Worst error |
+|---|---|---|
+| None | 0.83 | 138 ns |
+| A slew to 92 ppb, for up to 250 ns | 0.90 | 377 ns |
+| A slew to 99 ppb, which ships | 0.95 | 327 ns |
+| The same for up to 400 ns | 0.96 | 425 ns |
+| A shifted rate, `bench/alternatives/rate-centering.patch` | 0.97 | 434 ns |
+
+The shifted rate would outlast a stopped daemon, and the slew does not. The margin of 1 ppb was not measured on a steered PHC, whose fine correction can be 4 ppb.
+
+## What it costs, and what it does not fix
+
+- Narrower sets dispute a silent 39 ppb step at three points in turn. In commissioned chain-9 the lock then took 32 to 46 s in four of six seeds, against 16 to 27 s
+  (`known-failures/disputes-in-series.toml`). The false frequency bounds fell from four seeds to two.
+- Bursts of two minutes: usable 0.64 to 0.67 on one seed. A burst of up to 2 ms leaves one packet in 2,000 within 1 µs of the floor.
+- Depth 16 on fibre: the median bound falls from 1,672 to 1,629 ns. The declared limits alone exceed 1.5 µs.
