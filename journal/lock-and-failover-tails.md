@@ -34,6 +34,8 @@ Every loss was an expired lease, for at most 0.7 s, and the longest of each seco
 The second row removes a rule of [the lease](lease-and-loop-rule.md). It predates the rule that an identity needs a lease from after the edge's start, which already
 shows that the edge is on the page. Each child proves its own lease anyway.
 
+**No live full-size run has followed these changes.**
+
 Rejected: taking a new parent's grandmaster without that proof, which saves a third trip. It holds only by the checker's allowance for a chain that has just broken.
 
 ## The first lock's wait
@@ -44,6 +46,8 @@ Rejected: taking a new parent's grandmaster without that proof, which saves a th
 | A voter in a burst is narrow only just after a lucky packet | A vote stays counted, and the horizon runs from the first vote | Seeds 1 and 3: 9.5 and 8.9 s |
 | The frequency check took up to 50 s on a wide link | A horizon after its vote, a source gets the tolerance of a re-lock | `slow-frequency-check`: over 30 s became 15.2 s |
 | Parents that are descendants | Link-only replies name the awaited relay | 15 s became under 4 s beyond the quiet period |
+
+With all changes, seeds 7701 to 7705 and 768 radios lock in 8.7 to 9.5 s and transmit after 27.0 to 28.0 s. At full size, seed 7711 takes 12.4 and 29.0 s.
 
 A burst that lasts from the start still delays a node with one narrow and one wide parent, by up to a horizon. Locking on the narrow one would be faster, and wrong if that one is.
 
@@ -76,8 +80,8 @@ So the oscillation did gain some lock, where the parents have different grandmas
 The clock page's file now holds the surveys, with their declarations, and a new or clearly higher floor is saved to the state file at once, even without a lock.
 
 Raw samples are not stored. Each source's set is already restored, with its rate, and no sample outlives a power cycle or says much after minutes.
-The restarts of `bench/sweep/chain_restarts.py` have outages of up to 300 s, and half are power cycles. Before the stored surveys, 2 of 40 on surveyed links took over 30 s
-(at most 36 s), and 2 of 100 on commissioned ones (at most 41 s). A prototype ended those with 128 exchanges a second on an unlocked node.
+The restarts of `bench/sweep/chain_restarts.py` have outages of up to 300 s, and half are power cycles. Still, 2 of 40 on surveyed links take over 30 s
+(at most 35 s), and 3 of 100 on commissioned ones (at most 40 s); before the stored surveys, 2 and 2. A prototype ended those with 128 exchanges a second on an unlocked node.
 
 ## `relock` misses on the same schedules
 
@@ -116,5 +120,6 @@ for 100 ppb. A steered one needs about that after its steps, and a level cannot 
 |---|---|---|
 | `own-step-beyond-offset-limit`, `relock`, 12 seeds | 1 to 3 | 0 to 2 |
 | `small-own-ramp-ends-during-pause`, `frequency`, 12 seeds | 4 to 8 | 4 to 8 |
-| `late-step-detection-in-burst`, failing seeds of 6 | 4 | 1 |
+| `late-step-detection-in-burst`, failing seeds of 6 | 4 | 1. The chain test with the same step, seed 5059, now shows that bug |
+| chain-9, seed 1134, bursts until 715 s | Unlocked for 19 s | 32 s, an expected failure. Other seeds were not compared |
 | `surveys-behind-loaded-switches`, `relock`, 4 seeds | 2 to 5 | 3 to 8. With seed 1, the third relay is locked for 320 s instead of 1 s, so it has more locks to lose |
