@@ -28,8 +28,8 @@ halving the rate would cost.
 
 | Scenario | Figure | Fixed rates | Rates alone | With centering, ten seeds |
 |---|---|---|---|---|
-| cold-front, 81 ns + 160 ppm of slack, an hour of survey | Usable; transmit | 0.21; 0.11 | 1.00; 0.81 | 0.99; 0.74 |
-| cold-front, 50 ns | Usable; transmit | 0.66; 0.47 | 1.00; 0.91 | 1.00; 0.87 |
+| cold-front, 81 ns + 160 ppm of slack, an hour of survey | Usable; transmit | 0.21; 0.11 | 1.00; 0.81 | 1.00; 0.88 |
+| cold-front, 50 ns | Usable; transmit | 0.66; 0.47 | 1.00; 0.91 | 1.00; 0.94 |
 | chain-9, commissioned, 50 ns | Usable | 0.03 | 0.97 | 0.988 |
 | G.8261 case 12, 50 ns | Usable; worst error | 0.34; 248 ns | 0.60; 414 ns | 0.982; 1,341 ns |
 | hard-links, 50 ns | Transmit | 0.53 | 0.89 | 0.967 |
