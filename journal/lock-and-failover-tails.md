@@ -34,7 +34,15 @@ Every loss was an expired lease, for at most 0.7 s, and the longest of each seco
 The second row removes a rule of [the lease](lease-and-loop-rule.md). It predates the rule that an identity needs a lease from after the edge's start, which already
 shows that the edge is on the page. Each child proves its own lease anyway.
 
-**No live full-size run has followed these changes.**
+The same three runs on daaefed6 (`run`, 42 s each) passed, and no relay shed a request:
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| Traced radios that lost the lock: before the crash; after it | 2; 2 | 0; 2 | 0; 3 |
+| Longest loss, s | 0.22 | 0.33 | 0.27 |
+| `all_stably_locked_s` | 10.6 | 10.1 | 10.1 |
+| `all_transmitting_s` | 27.6 | 27.8 | None; not traced. The crash at 33 s falls into the 10 s that it needs |
+| `max_relock_s` | 1.56 | 2.02 | 1.67 |
 
 Rejected: taking a new parent's grandmaster without that proof, which saves a third trip. It holds only by the checker's allowance for a chain that has just broken.
 
