@@ -121,16 +121,30 @@ class Attribution:
             self.group_sizes |= dict.fromkeys(names, len(names))
         return self.group_sizes[name]
 
-    def rank_suspicion(self, name: str, other: str) -> tuple[bool, bool, int, int]:
-        """Of two servers in dispute, the one with the higher rank is out of phase."""
+    def list_agreeing_chain(self, name: str) -> list[str]:
+        """Returns the chain of `name`, up to a server not known to agree with its parent."""
+        chain = self.analyzer.list_chain(name, self.snapshot)
+        for length, (child, parent) in enumerate(itertools.pairwise(chain), 1):
+            if parent not in self.agreements.get(child, ()):
+                return chain[:length]
+        return chain
+
+    def can_explain(self, name: str, difference_ns: float) -> bool:
+        """A server's error is within its bound, so with a narrow one, another has the most."""
         bound_ns = self.snapshot[name].bound_ns
-        # A server's error is within its bound, so a narrow one proves that the other has the most.
-        can_explain = bound_ns is None or 2 * bound_ns >= abs(self.disputes[name][other])
+        return bound_ns is None or 2 * bound_ns >= abs(difference_ns)
+
+    def rank_suspicion(self, name: str, other: str) -> tuple[bool, bool, bool, int, int]:
+        """Of two servers in dispute, the one with the higher rank is out of phase."""
+        can_explain = self.can_explain(name, self.disputes[name][other])
         sees_difference = any(
             abs(self.differences.get(pair, {}).get(name, 0)) > self.limit_ns
             for pair in itertools.combinations(sorted(self.inventory[name].parents), 2)
         )
-        return can_explain, sees_difference, -self.get_group_size(name), len(self.disputes[name])
+        top_name = self.list_agreeing_chain(name)[-1]
+        disputes_parent = self.snapshot[top_name].parent in self.disputes.get(top_name, ())
+        group_size, dispute_count = self.get_group_size(name), len(self.disputes[name])
+        return can_explain, disputes_parent, sees_difference, -group_size, dispute_count
 
     def select_suspects(self) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
         """Returns each server that is out of phase with its opponents, and the undecided ones."""
@@ -162,7 +176,12 @@ class Attribution:
         visited_names = {name}
         while True:
             active_name = self.snapshot[name].parent
-            parents = [item for item in self.inventory[name].parents if item in suspects]
+            # In a ring, a server also lists the neighbor that follows it.
+            parents = [
+                item
+                for item in self.inventory[name].parents
+                if item in suspects and name not in self.analyzer.list_chain(item, self.snapshot)
+            ]
             if active_name in self.analyzer.clients and active_name not in sound_names:
                 parents.append(str(active_name))
             if not (parents := [item for item in parents if item not in visited_names]):
@@ -173,15 +192,20 @@ class Attribution:
         """Returns the suspects by their lowest common cause."""
         list_chain = self.analyzer.list_chain
         sound_names = self.collect_sound_servers(suspects)
+        ancestors = set().union(*(list_chain(name, self.snapshot) for name in suspects))
+        sound_names |= {name for name in ancestors if not self.can_explain(name, self.limit_ns)}
         groups = defaultdict(list)
         for name in sorted(suspects):
             groups[self.find_cause(name, suspects, sound_names)].append(name)
-        causes = {}
+        causes: dict[str, list[str]] = defaultdict(list)
         for top_name, names in groups.items():
             chains = [list_chain(name, self.snapshot) for name in names]
             common = [item for item in chains[0] if all(item in chain for chain in chains)]
             below_top = common[: common.index(top_name)] if top_name in common else []
-            causes[below_top[0] if below_top and top_name not in names else top_name] = names
+            cause = below_top[0] if below_top and top_name not in names else top_name
+            # A server that agrees with its parent has only inherited the difference.
+            origins = [item for item in self.list_agreeing_chain(cause) if item not in sound_names]
+            causes[origins[-1] if origins else cause] += names
         return causes
 
     def list_witnesses(self, name: str, others: list[str]) -> set[str]:

@@ -1,0 +1,75 @@
+"""The incident `out_of_phase` in rings, where the relays below a fault inherit its error."""
+
+import sys
+
+import pytest
+
+from fleet_commands import HEADER, run_plan
+from harness import BUILD_DIRECTORY
+
+sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
+from synctree_fleet.phase_faults import PhaseAnalyzer  # noqa: E402
+from synctree_fleet.plan import load_plan  # noqa: E402
+from synctree_fleet.snapshot import NodeState  # noqa: E402
+
+RING_SIZE = 6
+
+
+def build_parents():
+    """Each relay follows the nearer core relay. Two radios list each pair of neighbors."""
+    parents = {"gm": [], "core-a": ["gm"], "core-b": ["gm"]}
+    for ring in ("north", "south"):
+        names = ["core-a", *(f"{ring}-{index}" for index in range(RING_SIZE)), "core-b"]
+        for index, (left, name, right) in enumerate(zip(names, names[1:], names[2:])):
+            parents[name] = [left, right] if index < RING_SIZE / 2 else [right, left]
+            if index > 0:
+                parents |= {f"radio-a-{name}": [left, name], f"radio-b-{name}": [name, left]}
+    return parents
+
+
+PARENTS = build_parents()
+
+
+@pytest.fixture(scope="module")
+def analyzer(tmp_path_factory):
+    directory, rows = tmp_path_factory.mktemp("rings"), [HEADER]
+    for index, (name, parents) in enumerate(PARENTS.items(), 1):
+        role = "radio" if "radio" in name else "relay" if parents else "grandmaster"
+        classes = "ocxo,fibre" if parents else "gnss,"
+        rows.append(f"{name},{role},192.0.2.{index},{' '.join(parents)},{classes}")
+    run_plan(directory, "\n".join(rows), expected_status=None)
+    return PhaseAnalyzer(load_plan(directory / "plan"))
+
+
+def find_faults(analyzer, shifts_ns):
+    """`shifts_ns` has the asymmetry of the fibre from each relay to its active parent."""
+    errors_ns, snapshot = {}, {}
+    for name, parents in PARENTS.items():
+        chain = [name]
+        while PARENTS[chain[-1]]:
+            chain.append(PARENTS[chain[-1]][0])
+        errors_ns[name] = sum(shifts_ns.get(item, 0) for item in chain)
+        bound_ns = sum(60 + abs(shifts_ns.get(item, 0)) for item in chain)
+        snapshot[name] = NodeState("locked", parents[0] if parents else None, bound_ns=bound_ns)
+
+    def compute_offset_ns(name, parent):
+        is_same_fibre = snapshot[name].parent == parent or snapshot[parent].parent == name
+        return 0 if is_same_fibre else errors_ns[parent] - errors_ns[name]
+
+    comparisons = [
+        (name, tuple(parents), (0, *(compute_offset_ns(name, parent) for parent in parents)))
+        for name, parents in PARENTS.items()
+        if len(parents) > 1
+    ]
+    return analyzer.find_faults(comparisons, snapshot)
+
+
+@pytest.mark.parametrize("index", range(RING_SIZE))
+def test_incident_names_the_relay_at_which_the_error_enters(analyzer, index):
+    assert list(find_faults(analyzer, {f"north-{index}": 3800})) == [f"north-{index}"]
+
+
+@pytest.mark.parametrize("north_index, south_index", [(0, 0), (1, 4), (2, 5)])
+def test_faults_in_two_rings_are_not_attributed_to_the_core(analyzer, north_index, south_index):
+    shifts_ns = {f"north-{north_index}": 3800, f"south-{south_index}": 2500}
+    assert find_faults(analyzer, shifts_ns).keys() == shifts_ns.keys()
