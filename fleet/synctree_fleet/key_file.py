@@ -1,5 +1,6 @@
 """sa.cfg, the keys that all nodes share, and the earlier keys that running nodes may still use."""
 
+import functools
 import json
 import os
 import secrets
@@ -57,18 +58,35 @@ def read_key_file(path: Path) -> str:
         ) from None
 
 
-def parse_association(lines: list[str]) -> tuple[dict[int, int], bool]:
-    """Returns the line index of each key ID of spp 0, and its allow_mutable."""
+def parse_association(lines: list[str], spp: int = 0) -> tuple[dict[int, int], bool]:
+    """Returns the line index of each key ID of `spp`, and its allow_mutable."""
     line_indices, allows_mutable, is_selected = {}, False, False
     for index, line in enumerate(lines):
         match line.split():
             case ["spp", number]:
-                is_selected = not number.strip("0")
+                is_selected = number.lstrip("0") == str(spp).lstrip("0")
             case ["allow_mutable", number] if is_selected:
                 allows_mutable = bool(number.strip("0"))
             case [number, *_] if is_selected and number.isdecimal():
                 line_indices[int(number)] = index
     return line_indices, allows_mutable
+
+
+def compute_fingerprints(text: str, spp: int) -> str:
+    """Has synctreectl, which defines the format, check the key file `text`. Raises ValueError."""
+    line_indices, _ = parse_association(text.split("\n"), spp)
+    table = {"spp": spp, "active_key_id": next(iter(line_indices), 1)}
+    return str(load_with_daemon(MINIMAL_CONFIG | {"authentication": table}, text)["keys"])
+
+
+@functools.lru_cache(maxsize=256)
+def describe_association(text: str, spp: int) -> str:
+    """Returns the digest's entry for the association `spp` of the key file `text`."""
+    _, allows_mutable = parse_association(text.split("\n"), spp)
+    try:
+        return f"{compute_fingerprints(text, spp)} {str(allows_mutable).lower()}"
+    except ValueError as error:
+        raise InputError(f"the settings select spp {spp} of {SA_FILE_PATH}: {error}") from None
 
 
 @dataclass
@@ -111,12 +129,10 @@ def read_known_keys(directory: Path) -> dict[Key, str]:
 
 
 def parse_key_file(directory: Path, text: str, earlier_lines: dict[Key, str]) -> KeyRing:
-    """Has synctreectl, which defines the format, check `text` and compute the fingerprints."""
     lines = text.split("\n")
     line_indices, allows_mutable = parse_association(lines)
-    table = {"spp": 0, "active_key_id": next(iter(line_indices), 1)}
     try:
-        keys = load_with_daemon(MINIMAL_CONFIG | {"authentication": table}, text)["keys"].split()
+        keys = compute_fingerprints(text, 0).split()
     except ValueError as error:
         raise InputError(
             f"{directory / SA_FILE_PATH} is not a valid key file ({error}); copy it from any node"

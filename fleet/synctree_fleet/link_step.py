@@ -14,6 +14,7 @@ from .inventory import MAX_PARENT_COUNT, Node
 from .network_view import NetworkView
 from .node_config import ConfigBuilder
 from .running_fleet import (
+    ETHERNET_LINK_ADDRESS,
     LINK_OPTION_DEFAULTS,
     MEASURING_CONDITIONS,
     RunningLink,
@@ -152,7 +153,8 @@ class LinkStep:
             missing_count = int(not self.has_usable_path(self.tables.keys() - restarts))
         for address, link in self.links.items():
             has_room = len(self.tables) < MAX_PARENT_COUNT - bool(self.node.gnss_error_ns)
-            if address not in self.parents and missing_count > 0 and has_room:
+            is_retainable = address not in self.parents and address != ETHERNET_LINK_ADDRESS
+            if is_retainable and missing_count > 0 and has_room:
                 if link.condition in (*MEASURING_CONDITIONS, "loop_rule") or not self.tables:
                     self.retain_link(address)
                     missing_count -= 1

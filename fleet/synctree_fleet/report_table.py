@@ -39,7 +39,8 @@ impossible_date synchronization_uncertain reference_lost clock_class_rejected lo
 grandmaster_holdover disputed checking_frequency bound_over_budget""".split()
 ALARMS = """other cannot_lock clients_preempted clock_page_lost duplicate_identity floor_lowered
 leap_table_outdated lock_delayed state_file_outdated utc_offset_conflict utc_offset_unknown
-parent_flapping authentication_failing timestamps_lost frequency_reference_contradicted""".split()
+parent_flapping authentication_failing timestamps_lost frequency_reference_contradicted
+ethernet_port_failing""".split()
 LASTING_FLAG = 0x80
 # What the decoding of a malformed section raises.
 DECODING_ERRORS = (struct.error, IndexError, ValueError, OverflowError)

@@ -17,6 +17,8 @@ from .scrapes import get_endpoint_address
 MEASURING_CONDITIONS = ("usable", "bound_over_budget", "checking_frequency")
 # With these, a link's round trips can be of any age.
 SILENT_CONDITIONS = ("no_response", "denied")
+# The key in `RunningNode.links` of a G.8275.1 client port, which no plan has.
+ETHERNET_LINK_ADDRESS = "::"
 
 # The first of these must precede the second, which names a link only by the parent's name.
 DECLARATION_METRICS = {
@@ -186,8 +188,11 @@ def parse_node(address: str, time_s: float, samples: Iterable[Sample]) -> Runnin
     for key, labels, value in samples:
         if key == "links":
             link = links[labels["name"]] = RunningLink(labels["name"], labels["condition"])
-            link.options = extract_link_options({"port": int(labels["address"].rpartition(":")[2])})
-            node.links[get_endpoint_address(labels["address"])] = link
+            if (endpoint := labels["address"]).startswith("ethernet:"):
+                node.links[ETHERNET_LINK_ADDRESS] = link
+            else:
+                link.options = extract_link_options({"port": int(endpoint.rpartition(":")[2])})
+                node.links[get_endpoint_address(endpoint)] = link
         elif key in ("role", "authentication", "digest", "node_limits"):
             add_node_sample(node, key, labels)
         elif key == "path_limits":

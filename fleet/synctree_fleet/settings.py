@@ -65,6 +65,8 @@ def check_value(value: object, path: str, location: str) -> None:
     """`path` is the daemon's dotted key, and `location` the key in the classes file."""
     if path in DERIVED_KEYS:
         raise ValueError(f"{location} cannot be set; it follows from {DERIVED_KEYS[path]}")
+    if (path, value) == ("ethernet_port[].role", "client"):
+        raise ValueError(f'{location} cannot be "client"; each parent must be in the inventory')
     if path in KEY_TYPES and type(value) not in KEY_TYPES[path]:
         raise ValueError(f"{location} must be {TYPE_NAMES[KEY_TYPES[path][-1]]}, got {value!r}")
     if isinstance(value, (int, float)) and not abs(value) < 1e15:

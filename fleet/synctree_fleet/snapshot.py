@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from .inventory import Inventory, index_clients
 from .prometheus_api import Labels, PrometheusClient, Vector
+from .report_table import compute_address_checksum
 from .scrapes import (
     SCRAPE_TIME_QUERY,
     fetch_max_age_s,
@@ -41,7 +42,9 @@ QUERIES = {
     "recoveries": f"min_over_time(up{{{SERVER_MATCHER}}}[1m]) == 0 "
     f"or changes(synctree_state{{{SERVER_MATCHER}}}[1m]) > 0",
 }
-REPORT_QUERY = "synctree_radio_reports > 0 or synctree_radio_info"
+REPORT_QUERY = (
+    "synctree_radio_reports > 0 or synctree_radio_info or synctree_radio_address_checksum"
+)
 STATES_WITHOUT_DATA = ("stale", "unmonitored")
 
 
@@ -214,20 +217,25 @@ def infer_radio_states(
     """Gives each unmonitored radio the state that a parent's counts of the reports imply."""
     counts: dict[str, dict[str, float]] = defaultdict(dict)
     exceptions: dict[str, dict[str, Labels]] = defaultdict(dict)
+    checksums: dict[str, float] = {}
     for name, labels, value in select_planned_series(
         inventory, client.query_vector(REPORT_QUERY, time_s)
     ):
         if "address" in labels:
             exceptions[name][labels["address"]] = labels
-        else:
+        elif "state" in labels:
             counts[name][labels["state"]] = value
+        else:
+            checksums[name] = value
     clients = index_clients(inventory) if counts else {}
     for name, state_counts in counts.items():
         if not snapshot[name].is_reporting:
             continue
         radios = [node for node in clients.get(name, ()) if node.role == "radio"]
         other_state = None  # Of the radios that are not among the exceptions.
-        if sum(state_counts.values()) == len(radios):
+        # An unplanned client must not be counted in place of a planned one that does not report.
+        checksum = sum(compute_address_checksum(radio.address) for radio in radios) % 2**32
+        if (sum(state_counts.values()), checksums.get(name)) == (len(radios), checksum):
             if state_counts.get("locked", 0) + len(exceptions[name]) == len(radios):
                 other_state = "locked"
             elif len(state_counts) == 1:

@@ -6,9 +6,21 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from .classes import Table
-from .config_digest import ConfigDigest, compute_clients_digest, compute_config_digest
+from .config_digest import (
+    ConfigDigest,
+    compute_clients_digest,
+    compute_config_digest,
+    list_other_associations,
+)
 from .inventory import Node
-from .key_file import SA_FILE_PATH, KeyRing, format_keys, load_key_ring, select_active_key
+from .key_file import (
+    SA_FILE_PATH,
+    KeyRing,
+    describe_association,
+    format_keys,
+    load_key_ring,
+    select_active_key,
+)
 from .key_step import KeyConflict, KeyState, select_key_state, set_authentication
 from .limit_edits import extract_path_limits, withdraws_exported_limit
 from .link_step import LinkStep
@@ -76,7 +88,9 @@ class StepSelector:
         return running.digest or (ConfigDigest(*record) if record else None)
 
     def compute_digest(self, config: Table, keys: KeyState) -> ConfigDigest:
-        return compute_config_digest(config, format_keys(keys.keys), self.ring.allows_mutable)
+        ring = self.ring
+        others = [describe_association(ring.text, spp) for spp in list_other_associations(config)]
+        return compute_config_digest(config, format_keys(keys.keys), ring.allows_mutable, others)
 
     def get_planned_keys(self, node: Node) -> KeyState:
         if node.settings.get_value("authentication", "enforce", True):

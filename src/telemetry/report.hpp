@@ -33,7 +33,7 @@ inline constexpr auto kReportedAlarms = std::to_array<std::string_view>(
     {"other", "cannot_lock", "clients_preempted", "clock_page_lost", "duplicate_identity",
      "floor_lowered", "leap_table_outdated", "lock_delayed", "state_file_outdated",
      "utc_offset_conflict", "utc_offset_unknown", "parent_flapping", "authentication_failing",
-     "timestamps_lost", "frequency_reference_contradicted"});
+     "timestamps_lost", "frequency_reference_contradicted", "ethernet_port_failing"});
 
 /// Returns the index of `name` in `names`, or 0.
 [[nodiscard]] std::uint8_t find_code(std::span<const std::string_view> names,

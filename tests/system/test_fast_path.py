@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import EVENT_PORT, SYNCTREED, run_command, wait_until
+from monitoring import enable_metrics, fetch_metrics
 from packet_paths import use_packet_path
 from veth_host import VethHost
 
@@ -235,3 +236,16 @@ def test_tunnel_has_no_fast_path(grandmaster):
     grandmaster.stop()
     grandmaster.config["server"]["fast_path"] = True
     assert "is not an Ethernet interface" in grandmaster.expect_start_failure()
+
+
+def test_reports_arrive_through_the_fast_path(link):
+    link.server.config["server"]["worker_count"] = 2
+    enable_metrics(link.server)
+    link.start().wait_for_fast_path()
+    bounds_s = set()
+
+    def count_bounds():
+        bounds_s.add(fetch_metrics(link.server).get("synctree_radio_max_bound_seconds"))
+        return len(bounds_s - {None})
+
+    wait_until(lambda: count_bounds() >= 3, "two further reports arrive")

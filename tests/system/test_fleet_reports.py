@@ -25,7 +25,8 @@ import mock_reports  # noqa: E402
 from mock_servers import LINE_PATTERN, MockFleet  # noqa: E402
 from synctree_fleet import report_details, report_reader, report_table  # noqa: E402
 from synctree_fleet.plan import load_plan  # noqa: E402
-from synctree_fleet.scrape_reader import ScrapeReader  # noqa: E402
+from synctree_fleet.running_fleet import ETHERNET_LINK_ADDRESS, parse_node  # noqa: E402
+from synctree_fleet.scrape_reader import ScrapeReader, parse_samples  # noqa: E402
 
 PARENTS = {"gm": "", "first": "gm", "second": "gm", "dual": "first second", "single": "first"}
 RADIO_NAMES = ["dual", "single"]
@@ -175,3 +176,21 @@ def test_radios_are_monitored_and_reconciled_without_a_scrape_of_them(fleet):
         return [tuple(map(incident.get, keys)) for incident in incidents]
 
     wait_until(lambda: list_incidents() == expected, "the relay is the only incident")
+
+
+def test_counts_do_not_show_a_planned_radio_as_locked_in_place_of_an_unplanned_one(fleet):
+    fleet.start_prometheus()
+    fleet.wait_for_radios(["locked", "locked"], "--prometheus-only")
+    inventory = (fleet.directory / "inventory.csv").read_text()
+    inventory = inventory.replace(
+        f",{fleet.plan.inventory['single'].address},", f",{allocate_address()},"
+    )
+    run_plan(fleet.directory, inventory, CLASSES, expected_status=1)
+    fleet.wait_for_radios(["locked", "unmonitored"], "--prometheus-only")
+
+
+def test_ethernet_client_port_is_read_as_a_link_outside_the_plan(fleet):
+    text = fleet.fetch_metrics("single")
+    endpoint = f"{fleet.plan.inventory['first'].address}:{EVENT_PORT}"
+    node = parse_node("", 0, parse_samples(text.replace(endpoint, "ethernet:eth1")))
+    assert node and list(node.links) == [ETHERNET_LINK_ADDRESS]

@@ -6,7 +6,9 @@ import pytest
 
 from fleet_commands import HEADER, read_config, read_plan, run_plan
 from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
-from recorded_fleet import RecordedFleet, list_limits
+from recorded_fleet import RecordedFleet, list_limits, plan
+from synctree_fleet.network_view import NetworkView
+from synctree_fleet.step import StepSelector
 
 INVENTORY = f"""{HEADER},management_address,max_clients
 gm-a,grandmaster,192.0.2.1,,gnss,,2001:DB8::1,10
@@ -96,6 +98,10 @@ def test_prediction_follows_the_link_class_of_each_parent_and_the_settings(tmp_p
         ('radio.rate_hz = "fast"', "settings.radio.rate_hz must be a number"),
         ("radio.server.worker_count = 2", 'is not allowed with role = "radio"'),
         ("grandmaster.parent.local_priority = 1", "a grandmaster has no parents"),
+        (
+            'radio.ethernet_port = [{ interface = "eth1", role = "client" }]',
+            'settings.radio.ethernet_port.role cannot be "client"',
+        ),
         ("radio.domain = 45", "another domain"),
         ('radio.clock_identity = "0011223344556677"', "only allowed in settings.node"),
         ("radio.parent.max_asymmetry_ns = 1", "`declared` of the link class"),
@@ -160,3 +166,50 @@ changing,radio,192.0.2.6,gm,tcxo,stable,10,yes
     assert result.returncode != 2, result.stderr
     result = run_plan(tmp_path, inventory.replace("10,,700", "10,yes,700"), classes, 2)
     assert "but route_can_change is yes" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "setting, expected_action",
+    [
+        ('ethernet_port = [{ interface = "eth1", role = "server" }]', "restart"),
+        (
+            "frequency_reference = {max_offset_ppb = 16, max_wander_ppb = 1, max_detection_s = 9}",
+            "reload",
+        ),
+    ],
+    ids=["ethernet_port", "frequency_reference"],
+)
+def test_apply_restarts_for_a_new_table_only_if_the_daemon_needs_it(
+    network, setting, expected_action
+):
+    fleet = RecordedFleet(network, INVENTORY)
+    for text, action in ((setting, expected_action), (setting.replace("1", "2"), "reload")):
+        fleet.run_plan(INVENTORY, f"[settings.node.mixed]\n{text}")
+        assert fleet.apply_plan()[0] == 0
+        assert fleet.steps == [("mixed", action, read_config(fleet.directory, "mixed"))]
+
+
+def test_planned_digest_equals_the_daemons_with_further_associations(tmp_path):
+    run_plan(tmp_path, INVENTORY)
+    with open(tmp_path / "plan/configs/sa.cfg", "a") as file:
+        for spp in (1, 10):
+            file.write(f"[security_association]\nspp {spp}\nseqid_window 0\n")
+            file.write(f"allow_mutable {spp % 2}\n7 SHA256-128 HEX:{spp:064}\n")
+    classes = """[[settings.grandmaster.ethernet_port]]
+interface = "eth1"
+role = "server"
+authentication = { spp = 10, active_key_id = 7 }
+[settings.grandmaster.authentication]
+network = [
+  { clients = ["203.0.113.0/26"], authentication = false },
+  { clients = ["203.0.113.64/26"], authentication = { spp = 0, active_key_id = 1 } },
+  { clients = ["203.0.113.128/26"], authentication = { spp = 1, active_key_id = 7 } },
+]
+"""
+    run_plan(tmp_path, INVENTORY, classes)
+    fleet_plan = plan.load_plan(tmp_path / "plan")
+    selector = StepSelector(NetworkView(fleet_plan))
+    for name, node in fleet_plan.inventory.items():
+        result = run_command(SYNCTREECTL, "config-digest", fleet_plan.get_config_path(name))
+        digest = selector.compute_digest(selector.builder.build_config(node), selector.planned_keys)
+        assert digest._asdict().items() <= json.loads(result.stdout).items()

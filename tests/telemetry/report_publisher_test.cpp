@@ -89,6 +89,22 @@ TEST_F(Publisher, RaisesTheAlarmsOfCountersOnlyWhileTheyLast) {
   EXPECT_EQ(state.alarm_mask, 0);
 }
 
+TEST_F(Publisher, RaisesAnAlarmForAnEthernetPortWithoutLinkOrTimestamps) {
+  EthernetPortStatus& port = status.ethernet_ports.emplace_back();
+  port.has_link = false;
+  run_for(1s);
+  EXPECT_TRUE(has_alarm("ethernet_port_failing"));
+  port.has_link = true;
+  port.server.missing_timestamp_count = 60;
+  run_for(1min);
+  EXPECT_EQ(state.alarm_mask, 0);
+  port.server.missing_timestamp_count += 61;
+  run_for(1min);
+  EXPECT_TRUE(has_alarm("ethernet_port_failing"));
+  run_for(1min);
+  EXPECT_EQ(state.alarm_mask, 0);
+}
+
 TEST_F(Publisher, SummaryCountsAnOldReportAsStale) {
   run_for(1s);
   EXPECT_EQ(summarize_reports(store, now + kMaxReportAge - 1ms)["counts"]["locked"], 1);

@@ -90,8 +90,9 @@ ConfigDigest compute_config_digest(const TomlTable& root, const NodeConfig& node
   auto add_keys = [&, index = 0](const std::optional<AuthenticationConfig>& keys) mutable {
     const auto& own_keys = node.port.authentication;
     if (!keys || (own_keys && keys->association == own_keys->association)) return;
-    entries[fmt::format("authentication.other_keys.{}", index++)] = fmt::format(
-        "{} {}", format_key_fingerprints(keys->association.keys), keys->association.allow_mutable);
+    entries[fmt::format("authentication.other_keys.{}", index++)] =
+        fmt::format(R"("{} {}")", format_key_fingerprints(keys->association.keys),
+                    keys->association.allow_mutable);
   };
   for (const auto& entry : node.port.network_authentication) add_keys(entry.authentication);
   for (const EthernetPortConfig& port : node.ethernet_ports) add_keys(port.authentication);

@@ -65,6 +65,8 @@ std::vector<std::string> list_restart_keys() {
     std::erase_if(keys.emplace_back(setting.key),
                   [](char character) { return character == '[' || character == ']'; });
   }
+  // Every configuration with an Ethernet port has this key; see `prepare_reload`.
+  keys.emplace_back("ethernet_port.0.role");
   return keys;
 }
 

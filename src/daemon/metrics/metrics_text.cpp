@@ -248,6 +248,9 @@ void add_report_families(std::vector<MetricFamily>& families, const Json& summar
   for (const auto& [state, count] : summary.at("counts").items())
     add_sample(count_family, count, {{"state", state}});
   add_json_sample(add_family(families, kBound.name, kBound.help), kBound, summary);
+  add_sample(add_family(families, "radio_address_checksum",
+                        "Sum of the CRC-32 of each counted radio's address, modulo 2^32."),
+             summary.at("address_checksum"));
   auto& family = add_family(families, "radio_info", "Up to 8 client radios that are not locked.");
   for (const Json& radio : summary.at("exceptions")) add_labels_sample(family, radio);
 }

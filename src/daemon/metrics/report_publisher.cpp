@@ -105,6 +105,10 @@ std::uint32_t ReportPublisher::compute_counter_alarms() const {
                95 * (later.requested_timestamp_count - earlier.requested_timestamp_count);
       }))
     mask |= get_alarm_bit("timestamps_lost");
+  if (const std::size_t count = counter_samples_.size();
+      count > 1 && counter_samples_[count - 1].missing_ethernet_timestamp_count >
+                       counter_samples_[count - 2].missing_ethernet_timestamp_count + 60)
+    mask |= get_alarm_bit("ethernet_port_failing");
   return mask;
 }
 
@@ -114,6 +118,8 @@ ReportedState ReportPublisher::describe_state(MonotonicTime now, const NodeStatu
                       .is_relay = status.role == Role::kRelay,
                       .alarm_mask = compute_counter_alarms(),
                       .bound_ns = round_up_to_float(std::ceil(status.clock.bound_ns))};
+  if (!std::ranges::all_of(status.ethernet_ports, &EthernetPortStatus::has_link))
+    state.alarm_mask |= get_alarm_bit("ethernet_port_failing");
   if (const auto& reference = status.local_reference) {
     state.has_reference = true;
     state.has_usable_reference = reference->condition == SourceCondition::kUsable;
@@ -162,6 +168,10 @@ void ReportPublisher::update_report(MonotonicTime now, const DaemonConfig& confi
     counter_samples_.push_back(
         {status.parent_change_count, status.port.authentication_failure_count,
          counters.requested_transmit_timestamp_count, counters.matched_transmit_timestamp_count});
+    for (const EthernetPortStatus& port : status.ethernet_ports) {
+      counter_samples_.back().missing_ethernet_timestamp_count +=
+          port.server.missing_timestamp_count;
+    }
     for (LinkHistory& link : links_) link.min_bounds_ns.push_back(kInfinity);
   }
   // The margin tolerates a timer that was late for the previous call.

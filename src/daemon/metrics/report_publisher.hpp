@@ -42,6 +42,7 @@ class ReportPublisher {
     std::uint64_t authentication_failure_count = 0;
     std::uint64_t requested_timestamp_count = 0;
     std::uint64_t matched_timestamp_count = 0;
+    std::uint64_t missing_ethernet_timestamp_count = 0;
   };
 
   void adopt_config(MonotonicTime now, const DaemonConfig& config);
