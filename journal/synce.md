@@ -47,3 +47,36 @@ Its socket is answered by a thread of its own, so a hung main loop would repeat 
 
 "From the present frequency" cannot be exact at the limits. If the reference's wander is at one limit and the oscillator's fast part at the other, no slow part with a limited slope explains both.
 The model moves the slow part against the fast one by as much as the limits allow.
+
+## Independent test
+
+Each sweep had SyncE in every schedule. The control ran the same schedules, and ignored the feeder's reports.
+
+| Sweep | Schedules | Unsafe with SyncE | Unsafe in the control |
+|---|---|---|---|
+| Within limits | 1,300 | 0, and no contradiction | 0 of 600 |
+| `--disasters`; `--lifecycle dated` | 150; 400 | 0, and no contradiction | Not run |
+| `--lifecycle undated` | 800 | 13 | 11 |
+| `--broken-limits` | 600 | 87 | 83 |
+
+Most further failures with broken limits are frequency faults of the SyncE node itself, which are unseen losses. Those of the undated lifecycles are missed revocations, whose false set now ages more slowly.
+
+**A grandmaster that drifted and returned left a false bound for good.** At 1 ppb out to 240 ns and back, the polygon kept one edge from before the drift and the other from its peak.
+No set was empty, and rule 10 restores the width before the reference narrows it again. The sweep missed it, because its faults end with a step, which withdraws the sets.
+
+| TCXO radios, that drift | Seconds with a false bound, of 1,350 | Median bound |
+|---|---|---|
+| Without SyncE | 179, all during the fault | 154 ns |
+| With it, before | 1,038, until the end of the run | 67 ns |
+| With it, widened by the deficit | 184, all during the fault | 146 ns |
+
+| Option | Result |
+|---|---|
+| Restore the width of the published set | Not built. It would end in a holdover, where the false edge remains |
+| Restart the polygon when it is too narrow | Not built. An unseen loss would restart it again and again, and never raise the alarm |
+| Forget edges after some minutes | Not built. It gives up long queues and cold fronts |
+| Widen the polygon's box on each side by its largest deficit | Chosen. The polygon still finds contradictions. cold-front and the holdover keep their `transmit_ratio` |
+
+A relay with an unseen loss of 9 ppb in a holdover locked within 5 s of its parent's return, and its radios within 20 s.
+Real daemons with synce4l 1.2.0 and the feeder kept their holdover through a pause, a kill and a stopped synce4l. A PHC reset, a restart with a weaker limit and an older page each discarded the set.
+With `steer_phc` and the default driver limits, the bound grew by 80 to 700 ppb.

@@ -57,6 +57,7 @@ class FaultDetector {
   void restore_step(MeasuredStep step);
   void end_compression() { compression_.reset(); }
   [[nodiscard]] MeasuredStep get_step() const { return step_; }
+  [[nodiscard]] double get_min_width_ns() const { return min_width_ns_; }
   [[nodiscard]] bool is_compressed() const { return compression_ != nullptr; }
 
   /// Rule 9. Adds the time that the source would give without its step.

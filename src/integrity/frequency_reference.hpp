@@ -25,6 +25,7 @@ class FrequencyReference {
   [[nodiscard]] bool add_report(Instant now, const FrequencyReport& report);
   /// Narrows `set`, which is the node's at `now`. Returns false as `add_report` does.
   [[nodiscard]] bool narrow_set(MonotonicTime now, Generation generation, TimeSet& set);
+  void add_source_width(double width_ns) { set_.add_source_width(width_ns); }
   void discard_sets() { set_.discard_sets(); }
   void cover_jump(double max_jump_ns) { set_.cover_jump(max_jump_ns); }
   void clear_contradiction() { contradiction_time_ = MonotonicTime::min(); }

@@ -41,6 +41,10 @@ TimeResult SourceCombiner::syntonize_result(MonotonicTime now, TimeResult result
     frequency_reference_->discard_sets();
   } else if (frequency_reference_->narrow_set(now, get_generation(), result.own_set)) {
     result.served.time = result.own_set;
+    for (const SourceBound* source : sources_) {
+      if (may_narrow(*source))
+        frequency_reference_->add_source_width(source->detector_.get_min_width_ns());
+    }
   } else {
     state_.count_withdrawal();
     result.served.withdrawal_count = state_.withdrawal_count;

@@ -23,6 +23,8 @@ double compute_limit_ns(const TimeSet& set, Direction direction, const TimeSet& 
 
 void SyntonizedSet::add_set(const TimeSet& set) {
   oscillator_limits_ = set.get_limits();
+  // The first set can rest on a narrower source than the present ones.
+  if (min_source_width_ns_ == HUGE_VAL) min_source_width_ns_ = 2 * set.get_radius_ns();
   const OscillatorTime time = set.get_anchor();
   if (entries_.empty() || time < entries_.back().end ||
       time >= entries_.back().start + kEntryDuration) {
@@ -55,12 +57,15 @@ bool SyntonizedSet::add_report(Instant now, const FrequencyReport& report) {
       return false;
   }
   if (!polygon_) return true;
-  // The oscillator's slow rate is its whole rate, which the reference limits, less its fast part.
   const TimeSet box = polygon_->compute_box(end);
+  // Rule 10. A source that drifts and returns leaves a false edge, which may be either one.
+  min_polygon_width_ns_ = std::min(min_polygon_width_ns_, 2 * box.get_radius_ns());
+  const double deficit_ns = std::fdim(min_source_width_ns_, min_polygon_width_ns_);
+  // The oscillator's slow rate is its whole rate, which the reference limits, less its fast part.
   set_ = {
       end,
       box.get_origin(),
-      box.compute_error_ns(box.get_origin()),
+      box.compute_error_ns(box.get_origin()).widen(deficit_ns),
       box.get_rate_ppb().widen(box.get_limits().max_wander_ppb + oscillator_limits_.max_wander_ppb),
       oscillator_limits_,
       box.get_assurance()};
@@ -70,6 +75,7 @@ bool SyntonizedSet::add_report(Instant now, const FrequencyReport& report) {
 bool SyntonizedSet::apply_entry(const Entry& entry) {
   if (!polygon_) {
     const TimeSet& set = entry.sets[kDownstream];
+    min_polygon_width_ns_ = HUGE_VAL;
     const OscillatorLimits limits = compute_relative_limits(limits_.frequency);
     polygon_.emplace(TimeSet{set.get_anchor(), set.get_origin(),
                              set.compute_error_ns(set.get_origin()),

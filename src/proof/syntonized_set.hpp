@@ -23,6 +23,10 @@ class SyntonizedSet {
 
   /// Takes a set that contains true time. Its anchor is not before that of the previous one.
   void add_set(const TimeSet& set);
+  /// Takes the least width that a source of the added sets can give without a fault.
+  void add_source_width(double width_ns) {
+    min_source_width_ns_ = std::min(min_source_width_ns_, width_ns);
+  }
   /// Returns false if the sets of the confirmed span contradict the reference's limits.
   [[nodiscard]] bool add_report(Instant now, const FrequencyReport& report);
   /// Continues `set`, which `get_set` returned with limits that imply the present ones.
@@ -53,6 +57,8 @@ class SyntonizedSet {
   std::optional<Polygon> polygon_;      ///< It ages by the reference's limits, until `end_`.
   OscillatorTime end_ = OscillatorTime::min();
   std::optional<TimeSet> set_;
+  double min_source_width_ns_ = HUGE_VAL;
+  double min_polygon_width_ns_ = HUGE_VAL;
 };
 
 }  // namespace synctree
