@@ -148,6 +148,13 @@ void draw_sites(std::uint64_t seed, const GeneratorOptions& options, Schedule& s
     add_sites(random, schedule);
 }
 
+void draw_frequency_references(std::uint64_t seed, Schedule& schedule) {
+  RandomChoices random(derive_seed(seed, 8264));
+  if (!random.draw_bernoulli(0.15)) return;
+  redraw_until(true, schedule,
+               [&](Schedule& candidate) { add_frequency_references(random, candidate); });
+}
+
 /// Each feature has a stream of its own, which leaves the other draws as they are without it.
 void add_features(std::uint64_t seed, const GeneratorOptions& options, bool is_surveyed,
                   Schedule& schedule) {
@@ -163,11 +170,7 @@ void add_features(std::uint64_t seed, const GeneratorOptions& options, bool is_s
   // The checker's duration of a survey assumes that the server grants its rate.
   RandomChoices overload_random(derive_seed(seed, 39));
   if (!is_surveyed && overload_random.draw_bernoulli(0.2)) add_overload(overload_random, schedule);
-  RandomChoices frequency_random(derive_seed(seed, 8264));
-  if (frequency_random.draw_bernoulli(0.15))
-    redraw_until(true, schedule, [&](Schedule& candidate) {
-      add_frequency_references(frequency_random, candidate);
-    });
+  draw_frequency_references(seed, schedule);
 }
 
 }  // namespace
@@ -186,6 +189,14 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
     redraw_until(true, schedule, [&](Schedule& candidate) {
       candidate = draw_regional_network(random, result.is_surveyed);
       add_disasters(random, candidate);
+    });
+    // The recovery is measured from the end of the last disaster.
+    const double end_s =
+        std::ranges::max(schedule.events, {}, &ScheduleEvent::get_last_edge_s).get_last_edge_s();
+    draw_frequency_references(derive_seed(seed, index), schedule);
+    std::erase_if(schedule.events, [end_s](const ScheduleEvent& event) {
+      return event.action == EventAction::kFrequencyReferenceLoss &&
+             (!event.duration_s || event.get_last_edge_s() > end_s);
     });
     result.text = format_schedule(schedule);
     return result;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "lab/sweep/random_choices.hpp"
+#include "lab/sweep/random_frequency.hpp"
 #include "lab/sweep/schedule.hpp"
 
 namespace synctree::lab {
@@ -35,6 +36,9 @@ class LifecycleGenerator {
       }
     }
     end_partition();
+    schedule_.profile.last_event_start_s = time_s_;
+    schedule_.profile.max_event_duration_s = kSettlingS;
+    if (random_.draw_bernoulli(0.15)) add_frequency_references(random_, schedule_);
     return schedule_;
   }
 
@@ -56,6 +60,7 @@ class LifecycleGenerator {
         node.oscillator =
             "{ declared = { max_offset_ppb = 10, max_drift_ppb_per_s = 0, "
             "max_wander_ppb = 2, max_error_ns = 100 } }";
+        ++schedule_.grandmaster_count;
         continue;
       }
       node.role = index + 1 < parents.size() ? Role::kRelay : Role::kRadio;

@@ -258,6 +258,8 @@ Schedule draw_regional_network(RandomChoices& random, bool is_surveyed) {
 
   const double survey_s = is_surveyed ? to_seconds(compute_survey_duration(kFloorWindowS)) : 0;
   schedule.profile.startup_s = 60 + survey_s;
+  schedule.profile.last_event_start_s = schedule.profile.startup_s + kMaxStartS;
+  schedule.profile.max_event_duration_s = 150;
   schedule.settling_s = 60 + survey_s;
   schedule.settings =
       fmt::format("seed = {}\nwarmup_s = {}\ncommissioned = {}\n",
