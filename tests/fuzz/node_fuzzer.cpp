@@ -1,11 +1,12 @@
 // Fuzzes Node::handle_packet by editing the traffic of a grandmaster, a relay and a radio. Random
 // packets would almost never match an outstanding request, and so would not reach the estimator.
+// Node::handle_frame likewise gets the edited frames of two servers on a G.8275.1 client port.
 #include <fmt/core.h>
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <cstdlib>
 
-#include "tests/node/test_network.hpp"
+#include "tests/node/ethernet_link.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::test {
@@ -45,6 +46,12 @@ struct PacketEdit {
   samples::Bytes addends;
   int match_count = 0;
 };
+
+std::vector<PacketEdit> read_edits(FuzzedDataProvider& input) {
+  std::vector<PacketEdit> edits;
+  while (input.remaining_bytes() > 0 && edits.size() < kMaxEditCount) edits.emplace_back(input);
+  return edits;
+}
 
 /// Makes the receiver of `packet` answer as a third-party server does.
 void remove_session(InFlightPacket& packet) {
@@ -92,8 +99,7 @@ void fuzz_nodes(FuzzedDataProvider& input) {
   }
   const bool has_third_party = input.ConsumeBool();
   const Duration duration = kMaxRunDuration / input.ConsumeIntegralInRange(1, 4);
-  std::vector<PacketEdit> edits;
-  while (input.remaining_bytes() > 0 && edits.size() < kMaxEditCount) edits.emplace_back(input);
+  std::vector<PacketEdit> edits = read_edits(input);
 
   network.packet_filter = [&](InFlightPacket& packet) {
     if (has_third_party && packet.destination == make_endpoint(0)) remove_session(packet);
@@ -110,11 +116,27 @@ void fuzz_nodes(FuzzedDataProvider& input) {
   for (const auto* host : hosts) std::ignore = host->get_status();
 }
 
+void fuzz_client_port(FuzzedDataProvider& input) {
+  EthernetLinkHarness link;
+  link.servers = {{.identity = 1, .is_two_step = input.ConsumeBool()}, {.identity = 2}};
+  link.host.config.phase_budget_ns = kPhaseBudgetNs;
+  link.host.start_node();
+  std::vector<PacketEdit> edits = read_edits(input);
+  link.edit_packet = [&](InFlightPacket& packet) {
+    for (PacketEdit& edit : edits) edit.edit_packet(packet);
+  };
+  ClockMonitor monitor;
+  link.run_for(kMaxRunDuration, [&] { monitor.check_clock(link.host); });
+  std::ignore = link.host.get_status();
+}
+
 }  // namespace
 }  // namespace synctree::test
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
   synctree::test::fuzz_nodes(input);
+  FuzzedDataProvider port_input(data, size);
+  synctree::test::fuzz_client_port(port_input);
   return 0;
 }

@@ -69,7 +69,7 @@ class TestNetwork {
           .compute_reading(now);
     }
     [[nodiscard]] double get_error_ns() const {
-      return to_nanoseconds(read_page().time - ReferenceTime{kEpoch + network.elapsed_});
+      return to_nanoseconds(read_page().time - network.get_true_time());
     }
     [[nodiscard]] bool is_locked() const { return read_page().state == ClockState::kLocked; }
     /// Starts the node, or restarts it on its clock page. `node.reset()` is a crash.
@@ -145,6 +145,9 @@ class TestNetwork {
   void run_for(Duration duration) {
     run_until([] { return false; }, duration);
   }
+
+  [[nodiscard]] Duration get_elapsed_time() const { return elapsed_; }
+  [[nodiscard]] ReferenceTime get_true_time() const { return ReferenceTime{kEpoch + elapsed_}; }
 
   /// Sees and may change each packet that a node sends; returning false drops it.
   std::function<bool(InFlightPacket&)> packet_filter = [](InFlightPacket&) { return true; };
