@@ -32,6 +32,7 @@ struct ParentStatus {
   double requested_rate_hz = 0;                 ///< The server may allow less.
   std::optional<double> offset_ns;              ///< The source's time minus the published time.
   std::optional<double> bound_ns;               ///< Bound from this source alone.
+  std::optional<Interval> error_ns;             ///< Its set minus the published time.
   std::optional<double> frequency_ppb;          ///< The source's rate against the local oscillator.
   std::optional<double> round_trip_floor_ns;    ///< The lowest measured round trip.
   std::optional<double> assumed_round_trip_ns;  ///< The declared or surveyed floor of the bound.

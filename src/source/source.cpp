@@ -323,8 +323,10 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
   if (candidate_.is_available() && estimate_) {
     const TimeEstimate estimate = estimate_->clamp_estimate().extrapolate(now.oscillator);
     status.offset_ns = to_nanoseconds(estimate.time - clock.time);
-    status.bound_ns =
-        estimate_->set.extrapolate(now.oscillator).compute_error_ns(estimate.time).get_magnitude();
+    const Interval error_ns =
+        estimate_->set.extrapolate(now.oscillator).compute_error_ns(estimate.time);
+    status.bound_ns = error_ns.get_magnitude();
+    status.error_ns = error_ns.shift(*status.offset_ns);
     status.frequency_ppb = estimate.rate_ppb;
     status.assurance = estimate_->set.get_assurance();
   }

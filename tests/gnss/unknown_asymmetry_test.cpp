@@ -25,14 +25,12 @@ link.leased = {{ floor_ns = 25000, asymmetry_ns = [-2000, 2000], declared = {{ m
     SCOPED_TRACE(index);
     const NodeStatus& status = run.get_status(fmt::format("cell-{}", index), 95);
     std::vector<Interval> sets_ns;
-    for (const ParentStatus& parent : status.parents)
-      sets_ns.push_back(Interval{}.widen(parent.bound_ns.value()).shift(parent.offset_ns.value()));
+    for (const ParentStatus& parent : status.parents) sets_ns.push_back(parent.error_ns.value());
     if (sets_ns.at(0).overlaps(sets_ns.at(1))) continue;
     ++disjoint_count;
     if (status.clock.state == expected_state) ++expected_state_count;
     EXPECT_TRUE(status.disputed);
-    // A source's status gives a symmetric interval, which is slightly wider than its set.
-    EXPECT_GE(status.clock.bound_ns + 30, sets_ns[0].compute_hull(sets_ns[1]).get_magnitude());
+    EXPECT_GE(status.clock.bound_ns, sets_ns[0].compute_hull(sets_ns[1]).get_magnitude());
   }
   EXPECT_GE(disjoint_count, 10);
   EXPECT_GE(expected_state_count, 10);
