@@ -32,7 +32,7 @@ The real fault is older: the contradiction shows only at the relay's clients, wh
 
 The evidence is the relay's own time before an edit, or that the client is a configured parent, which could have raised the same dispute by serving.
 The objection travels in the grant request, so it costs no packet, and the fast path does not see it. A relay that covers it also serves the time that it follows,
-so the objection goes on. It ends with the client's grant, a horizon after the last contradiction, or at the relay's next revocation.
+so the objection goes on. It ends with the client's grant, a horizon after the last contradiction, or at a revocation.
 
 Schedule 1612 now fails on 3 of 100 seeds, which were not traced. In `known-failures/relays-outvote-own-grandmaster`, only the edited relay still locks to the false time; the two below it no longer do.
 
@@ -41,3 +41,22 @@ Schedule 1612 now fails on 3 of 100 seeds, which were not traced. In `known-fail
 - If two relays have the same false limit and one is corrected, their common clients object, and that one holds over until the other is corrected too, for at most an hour.
 - A relay with one source holds over while a parent that never served disputes its time, even if that parent is the wrong one. It did so already if that parent locked.
 - A client of 0.7.0 does not object. A restart after the edit loses the earlier time. An objection reaches one hop.
+
+## Independent test
+
+27 schedules with two relays or a ring. The figures are the seconds, of the last 200, in which a relay's single-homed radio was off the air or had a false bound.
+
+| Schedule | First version | Now |
+|---|---|---|
+| A true correction of 2 µs, and one radio whose own link is 20 µs false | 200 off, and so for an hour | 1 |
+| That radio's limit becomes false 60 s after the correction | 141 off | 1 |
+| Two relays are corrected 1 s apart | 17 off | 2 |
+| A false edit, and a harmless one 50 s later | 151 false | 2 |
+| Two false edits 30 s apart | 171 false, and off the air too | 2 false |
+| A false edit, and a restart 50 s later | 148 false | The same |
+
+- The relay had taken any objection as support for its earlier time. The objection is now a signed interval, and counts only for an earlier time that it contains.
+  A wrong client still counts if its error equals the step, within a quarter and the sets' widths: it then has the packets of a false edit. So does a forged one, without authentication.
+- The relay keeps the times before its last nine edits, not only the last.
+- A client drops all of its objections at any revocation, not only the one to the revoked parent.
+- One relay with a false limit on its link to a ring neighbour still takes both neighbours off the air at a cold start. They cannot tell it from a false limit on their uplinks.

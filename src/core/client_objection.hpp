@@ -4,14 +4,15 @@
 #include <vector>
 
 #include "core/data_sets.hpp"
+#include "core/interval.hpp"
 #include "core/time.hpp"
 
 namespace synctree {
 
 struct ClientObjection {
   ClockIdentity client = 0;
-  Duration max_offset{};  ///< Between the server's time and that of a source that contradicts it.
-  MonotonicTime expiry;   ///< Of the client's grant.
+  Interval offset_ns;    ///< The time of the contradicting sources minus the server's.
+  MonotonicTime expiry;  ///< Of the client's grant.
 };
 
 using ClientObjections = std::vector<ClientObjection>;

@@ -276,7 +276,6 @@ void SourceBound::revoke_set(Revocation revocation) {
   if (!is_suspect()) record_.state = Truechimer{};
   detector_.end_measurement();
   record_.is_revoked = true;
-  objection_ = {};
   has_recent_pulse_ = false;
   if (Refusal* const refusal = record_.find_refusal()) refusal->has_new_margin = true;
   const Revocation pending = revocation_.value_or(Revocation{0, revocation.origin});

@@ -67,8 +67,8 @@ class SourceBound {
   [[nodiscard]] bool is_current() const {
     return is_answering_ && has_lease_ && owns_lease() && polygon_;
   }
-  /// Returns how far the node's other sources have lately contradicted this one, or zero.
-  [[nodiscard]] Duration get_objection() const { return objection_; }
+  /// Returns the offset of the other sources that have lately contradicted this one, or zero.
+  [[nodiscard]] Interval get_objection_ns() const { return objection_ns_; }
   void describe_working_set(bool has_reply, WorkingSet& working_set) const {
     working_set.add_range(this, &stored_survey_ns_);
     has_reply ? working_set.add_object(polygon_) : working_set.add_last_line(polygon_);
@@ -170,7 +170,7 @@ class SourceBound {
   MonotonicTime clear_time_ = MonotonicTime::min();  ///< When a horizon last cleared it.
   MonotonicTime break_time_ = MonotonicTime::min();
   MonotonicTime objection_expiry_;
-  Duration objection_{};
+  Interval objection_ns_;
   /// Since then, a truechimer has refuted the refusal.
   MonotonicTime agreement_start_ = MonotonicTime::max();
   /// The middle of the last checkpoint's rates. A repair moves the rate toward it.

@@ -39,9 +39,9 @@ class SourceCombiner {
 
   /// Decides which sources are suspects. Call it after their `update_set`.
   void assess_sources(Instant now);
-  /// Notes for the next `decide_time` that a client's other sources contradict this node by up to
-  /// `max_offset_ns`. `source` is that client if it is a parent too, and else null.
-  void add_objection(double max_offset_ns, const SourceBound* source);
+  /// Notes for the next `decide_time` that a client's other sources are `offset_ns` ahead of
+  /// this node. `source` is that client if it is a parent too, and else null.
+  void add_objection(Interval offset_ns, const SourceBound* source);
   /// `active` is any source, or null. `has_locked` makes the first checkpoint.
   /// Empty before the first lock, unless `active` agrees with a majority.
   [[nodiscard]] std::optional<TimeResult> decide_time(Instant now, const SourceBound* active,
@@ -111,8 +111,8 @@ class SourceCombiner {
   void compare_with_truechimers(MonotonicTime now, SourceBound& source) const;
   void corroborate_refusals(OscillatorTime now);
   void assess_disagreement(MonotonicTime now);
-  /// Returns the largest offset of `source` from a set that contradicts it, or 0.
-  [[nodiscard]] double find_contradiction_ns(const SourceBound& source) const;
+  /// Returns the time of the sets that contradict `source`, minus its time.
+  [[nodiscard]] std::optional<Interval> find_contradiction_ns(const SourceBound& source) const;
   void update_objections(MonotonicTime now);
   [[nodiscard]] bool is_independent_source(MonotonicTime now, const SourceBound& source) const;
   [[nodiscard]] bool may_adopt(const SourceBound& source) const {
@@ -177,8 +177,8 @@ class SourceCombiner {
   std::optional<TimeSet> agreed_set_;  ///< Suspects of two grandmasters, before their adoption.
   MonotonicTime agreement_start_ = MonotonicTime::max();
   MonotonicTime timeout_start_ = MonotonicTime::max();
-  bool has_objection_ = false;
-  double parent_objection_ns_ = 0;  ///< The largest of a parent that has given no set yet.
+  std::vector<Interval> objections_ns_;  ///< Since the last `decide_time`.
+  double parent_objection_ns_ = 0;       ///< The largest of a parent that has given no set yet.
   EditStep edit_step_;
 };
 

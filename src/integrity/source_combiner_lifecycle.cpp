@@ -154,6 +154,8 @@ void SourceCombiner::process_revocations(MonotonicTime now) {
     revoke_calibrations(source.record_.key);
   }
   if (revoked_sources.empty() && state_.revocation_time != now) return;
+  // A contradiction may have rested on either side's limits. One that remains is found again.
+  for (SourceBound* source : sources_) source->objection_ns_ = {};
   edits_->add_shift(max_shift_ns);
   if (counted_origin) {
     edits_->add_revocation(*counted_origin);

@@ -7,44 +7,51 @@
 namespace synctree {
 namespace {
 
-/// Each change of an objection costs a grant request, so it leaves room for the offset to grow.
-constexpr double kObjectionMarginRatio = 1.25;
+/// Each change of an objection costs a grant request, so it leaves room for the offset to change.
+constexpr double kObjectionMarginRatio = 0.25;
 
 }  // namespace
 
-double SourceCombiner::find_contradiction_ns(const SourceBound& source) const {
+std::optional<Interval> SourceCombiner::find_contradiction_ns(const SourceBound& source) const {
   const auto find_time = [](const SourceBound& candidate) {
     const SourceRecord& record = candidate.record_;
     if (!candidate.is_answering_ || !candidate.polygon_) return std::optional<TimeSet>{};
     return record.followed_set ? record.followed_set : record.set;
   };
   const std::optional<TimeSet> time = find_time(source);
-  double max_offset_ns = 0;
+  std::optional<Interval> hull_ns;
   for (const SourceBound* other : sources_) {
     const std::optional<TimeSet> other_time = find_time(*other);
     // Without a majority, a first lock has only suspects.
     if (!time || !other_time || (other->is_suspect() && (history_ || has_majority_))) continue;
-    const Interval offset_ns = time->compute_offset_ns(*other_time);
-    if (!offset_ns.contains(0)) max_offset_ns = std::max(max_offset_ns, offset_ns.get_magnitude());
+    const Interval offset_ns = Interval{}
+                                   .widen(kMaxDeclarationErrorNs)
+                                   .clamp(time->compute_offset_ns(*other_time).scale(-1));
+    if (!offset_ns.contains(0)) hull_ns = offset_ns.compute_hull(hull_ns.value_or(offset_ns));
   }
-  return std::min(max_offset_ns, kMaxDeclarationErrorNs);
+  return hull_ns;
 }
 
 // A queue widens a set until it overlaps, so an objection outlasts its cause by a horizon.
 void SourceCombiner::update_objections(MonotonicTime now) {
   for (SourceBound* source : sources_) {
-    const double offset_ns = has_suspect_ || has_disagreement_ ? find_contradiction_ns(*source) : 0;
-    if (offset_ns > 0) source->objection_expiry_ = now + kHorizon;
-    if (offset_ns > to_nanoseconds(source->objection_))
-      source->objection_ = round_to_duration(kObjectionMarginRatio * offset_ns);
-    if (source->objection_ > 0s && now >= source->objection_expiry_) source->objection_ = {};
+    const std::optional<Interval> offset_ns =
+        has_suspect_ || has_disagreement_ ? find_contradiction_ns(*source) : std::nullopt;
+    if (offset_ns) {
+      source->objection_expiry_ = now + kHorizon;
+      if (!source->objection_ns_.covers(*offset_ns))
+        source->objection_ns_ =
+            offset_ns->widen(kObjectionMarginRatio * offset_ns->get_magnitude());
+    } else if (source->objection_ns_ != Interval{} && now >= source->objection_expiry_) {
+      source->objection_ns_ = {};
+    }
   }
 }
 
-void SourceCombiner::add_objection(double max_offset_ns, const SourceBound* source) {
-  has_objection_ = true;
+void SourceCombiner::add_objection(Interval offset_ns, const SourceBound* source) {
+  objections_ns_.push_back(offset_ns);
   if (source != nullptr && source->record_.is_first_set && !source->get_set())
-    parent_objection_ns_ = std::max(parent_objection_ns_, max_offset_ns);
+    parent_objection_ns_ = std::max(parent_objection_ns_, offset_ns.get_magnitude());
 }
 
 // A client alone may be the one that is wrong, so its objection counts only with other evidence.
@@ -52,9 +59,10 @@ std::optional<TimeSet> SourceCombiner::take_objection_cover(MonotonicTime now,
                                                             const TimeSet& own_set) {
   edit_step_.add_set(now, own_set);
   const double parent_objection_ns = std::exchange(parent_objection_ns_, 0);
-  if (!std::exchange(has_objection_, false) || !history_) return std::nullopt;
+  const std::vector<Interval> objections_ns = std::exchange(objections_ns_, {});
+  if (objections_ns.empty() || !history_) return std::nullopt;
   std::optional<TimeSet> cover;
-  if (const std::optional<Interval> offset_ns = edit_step_.find_offset_ns()) {
+  if (const std::optional<Interval> offset_ns = edit_step_.find_offset_ns(now, objections_ns)) {
     cover = own_set.shift_time(round_to_duration(offset_ns->get_midpoint()))
                 .cover_jump(offset_ns->get_width() / 2);
   }

@@ -184,7 +184,7 @@ void ParentFollower::add_objections(MonotonicTime now, const ClientObjections& o
       const std::optional<LinkReply>& reply = source->get_session().get_link_reply();
       return reply && reply->identity.clock_identity == objection.client;
     });
-    combiner_.add_objection(to_nanoseconds(objection.max_offset),
+    combiner_.add_objection(objection.offset_ns,
                             parent != sources_.end() ? &(*parent)->get_bound() : nullptr);
   }
 }
@@ -327,8 +327,11 @@ void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
   state.status.served = result.served;
   state.status.estimate = result.own_set.clamp(estimate.time, estimate.rate_ppb);
   state.target.time = {result.served.time, state.status.estimate};
-  // The middle of a cover for a suspect is neither side's time.
-  state.target.may_center = config_.role == Role::kRadio && result.served.time == result.own_set;
+  // The middle of a cover for a suspect is neither side's time. The clients of an Ethernet port
+  // have no bound, so they would get only the error.
+  state.target.may_center = config_.role == Role::kRadio &&
+                            !config_.has_ethernet_port(EthernetRole::kServer) &&
+                            result.served.time == result.own_set;
   if (state.target.may_center)
     state.target.time->estimate = center_for_transmission(result.own_set, state.status.estimate);
 }

@@ -115,7 +115,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
                      .accepts_link_only = true,
                      .rate_need = is_primary ? controller_.get_need() : RateNeed::kNormal,
                      .overflow_distance = is_destination ? overflow_distance : std::uint8_t{0}},
-         .objection = source->get_bound().get_objection()});
+         .objection_ns = source->get_bound().get_objection_ns()});
     replacement_time_ = std::min(replacement_time_, session.get_replacement_time());
   }
 }

@@ -60,6 +60,51 @@ TEST_F(ObjectionTest, WrongClientDoesNotUnlockARelayWhoseEditMovedNothing) {
   EXPECT_FALSE(relay.get_status().disputed);
 }
 
+TEST_F(ObjectionTest, WrongClientDoesNotUnlockACorrectedRelay) {
+  relay.config.parents[0].delay_asymmetry_ns = kFalseOffsetNs;
+  relay.start_node();
+  network.run_for(60s);
+  edit_offset(relay, 0);
+  ASSERT_TRUE(wait_for_lock(radio));
+  network.run_for(30s);
+  // The objector's sources are then far from both of the relay's times, on either side.
+  for (const double offset_ns : {-kFalseOffsetNs, 4 * kFalseOffsetNs, -4 * kFalseOffsetNs}) {
+    objector.config.parents[1].delay_asymmetry_ns = -offset_ns;
+    reload_config(objector);
+    EXPECT_TRUE(stays_locked(radio, 30s)) << offset_ns;
+    EXPECT_TRUE(objector.get_status().disputed);
+  }
+}
+
+TEST_F(ObjectionTest, LaterEditsDoNotEndTheCoverOfAFalseOne) {
+  network.run_for(60s);
+  edit_offset(relay, kFalseOffsetNs);
+  network.run_for(40s);
+  relay.config.parents[0].path.max_asymmetry_ns.value() += 100;
+  for (const double offset_ns : {kFalseOffsetNs, 3 * kFalseOffsetNs}) {
+    edit_offset(relay, offset_ns);
+    network.run_for(2s);
+    EXPECT_TRUE(stays_within_bound(radio, 40s)) << offset_ns;
+  }
+  edit_offset(relay, 0);
+  EXPECT_TRUE(wait_for_lock(radio, 5s));
+}
+
+TEST_F(ObjectionTest, CorrectionOfTheSecondRelayEndsTheObjectionToTheFirst) {
+  for (Host* host : {&relay, &other_relay}) {
+    host->config.parents[0].delay_asymmetry_ns = kFalseOffsetNs;
+    host->start_node();
+  }
+  network.run_for(60s);
+  edit_offset(relay, 0);
+  network.run_for(5s);
+  ASSERT_TRUE(relay.get_status().disputed);
+  edit_offset(other_relay, 0);
+  network.run_for(3s);
+  EXPECT_FALSE(relay.get_status().disputed);
+  EXPECT_TRUE(stays_within_bound(radio, 30s));
+}
+
 TEST_F(LifecycleTest, ParentThatCannotLockObjectsToARelayThatStartedWithAFalseLimit) {
   network.add_host(Role::kGrandmaster);
   Host& relay = network.add_host(Role::kRelay, {0, 2});

@@ -47,6 +47,17 @@ def test_vendor_radio_without_a_site_node_follows_the_bursts(tmp_path, mode):
     assert report["vendor_usable_ratio"] < 0.2 < report["vendor_traceable_ratio"]
 
 
+def test_site_keeps_its_estimate_in_a_one_way_queue(tmp_path):
+    nodes = [GRANDMASTER, make_node("site", "radio", ["gm"])]
+    event = make_event(60, "set_burst", "gm") | {"burst_down": "standing"}
+    keys = dict(node=nodes, vendor_radios=VENDOR_RADIOS, event=[event], commissioned=True)
+    burst = {"standing": {"delay_ns": [160_000, 320_000]}}
+    scenario = write_scenario(tmp_path, duration_s=180, warmup_s=50, burst=burst, **keys)
+    report = simulate_scenario(scenario, tmp_path)
+    assert report["transmit_ratio"] < 1, "the bound must pass 1,500 ns"
+    assert report["vendor_max_traceable_error_ns"] < 300
+
+
 def test_class_6_from_a_site_that_never_locked_violates_both_promises(network, tmp_path):
     """A faulty program replaces the site's daemon after its crash."""
     nodes = [GRANDMASTER | {"start_s": 100}, make_node("site", "radio", ["gm"])]

@@ -159,14 +159,16 @@ TEST(Codec, CarriesPremisesInSignaling) {
   EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 000C 025354 01000A 00000001 02 00")));
 }
 
-TEST(Codec, CarriesAnObjectionInSignalingAndRoundsItUp) {
+TEST(Codec, CarriesAnObjectionInSignalingAndRoundsItOutward) {
   Message message = make_messages().at("grant");
-  message.objection = 1100ns;
-  const Bytes bytes = encode_sample("grant", "8000 0008 025354 010010 25 00");
+  message.objection_ns = {-1023.99999, -256.00001};
+  const Bytes bytes = encode_sample("grant", "8000 000E 025354 010010 C4800000 C3800000");
   EXPECT_EQ(encode_bytes(message), bytes);
   Message decoded;
   ASSERT_TRUE(decode_message(bytes, decoded));
-  EXPECT_EQ(decoded.objection, 1280ns);
+  EXPECT_EQ(decoded.objection_ns, (Interval{-1024, -256}));
+  for (const std::string ends : {"C3800000 C4800000", "00000000 7F800000", "7FC00000 00000000"})
+    EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 000E 025354 010010" + ends))) << ends;
   EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 0006 025354 010010")));
 }
 

@@ -7,12 +7,12 @@ namespace synctree {
 
 class ObjectionTable {
  public:
-  /// Replaces the client's earlier objection. A `max_offset` of zero only removes that.
+  /// Replaces the client's earlier objection. An `offset_ns` of zero only removes that.
   void update_objection(MonotonicTime now, const ClientObjection& objection) {
     std::erase_if(objections_, [&](const ClientObjection& earlier) {
       return earlier.client == objection.client || earlier.expiry <= now;
     });
-    if (objection.max_offset == 0s) return;
+    if (objection.offset_ns == Interval{}) return;
     if (objections_.size() == kMaxCount) objections_.erase(objections_.begin());
     objections_.push_back(objection);
   }

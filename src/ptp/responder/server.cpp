@@ -73,8 +73,9 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
     if (grantee == nullptr) return;
     grantee->key_id = message.key_id;
     if (message.session && message.sequence_id == grantee->signaling_sequence_id) {
-      objections_.update_objection(now.monotonic, {grantee->identity.clock_identity,
-                                                   message.objection, grantee->delay_resp.expiry});
+      objections_.update_objection(
+          now.monotonic,
+          {grantee->identity.clock_identity, message.objection_ns, grantee->delay_resp.expiry});
     }
   }
   rates_.update_limits(now.monotonic);

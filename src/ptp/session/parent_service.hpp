@@ -15,7 +15,7 @@ struct ServiceDemand {
   double rate_hz = 1;
   Duration grant_duration{};
   SessionTlv session;
-  Duration objection{};  ///< As in `Message`.
+  Interval objection_ns;  ///< As in `Message`.
 
   friend bool operator==(const ServiceDemand&, const ServiceDemand&) = default;
 };

@@ -77,7 +77,7 @@ void GrantClient::update_preferred_rates() {
 void GrantClient::send_requests(MonotonicTime now, bool is_starved) {
   if (is_starved) resume_stalled_service(now);
   ++unanswered_count_;
-  Message combined{.session = demand_.session, .objection = demand_.objection};
+  Message combined{.session = demand_.session, .objection_ns = demand_.objection_ns};
   for (Grant& grant : grants_) {
     if (retry_count_ == 0 && !is_starved) grant.renewal_time = now;  // All grants renew together.
     const bool is_due = now >= grant.renewal_time;
