@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/text_format.hpp"
+#include "linux/udp/socket_address.hpp"
 #include "util/toml/toml_reader.hpp"
 
 namespace synctree {
@@ -32,6 +33,14 @@ IpNetwork to_network(const TomlValue& value) {
                     format_address(first_address)));
   }
   return *network;
+}
+
+bool is_multicast(const IpAddress& address) {
+  constexpr std::uint8_t kIpv4MulticastPrefix = 0xE;
+  constexpr std::uint8_t kIpv6MulticastOctet = 0xFF;
+  return get_address_family(address) == AF_INET
+             ? address[kIpv4MappedPrefix.size()] >> 4 == kIpv4MulticastPrefix
+             : address[0] == kIpv6MulticastOctet;
 }
 
 }  // namespace synctree
