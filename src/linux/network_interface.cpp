@@ -126,8 +126,8 @@ PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_
   return result;
 }
 
-void enable_frame_timestamps(const std::string& interface_name,
-                             const std::string& node_interface_name) {
+PhcAttachment enable_frame_timestamps(const std::string& interface_name,
+                                      const std::string& node_interface_name) {
   const int phc_index = find_phc_index(interface_name);
   const int node_phc_index = find_phc_index(node_interface_name);
   if (phc_index >= 0 && node_phc_index >= 0 && phc_index != node_phc_index) {
@@ -135,7 +135,8 @@ void enable_frame_timestamps(const std::string& interface_name,
         "ethernet_port '{}' has /dev/ptp{}, but must share /dev/ptp{} with network.interface '{}'",
         interface_name, phc_index, node_phc_index, node_interface_name));
   }
-  enable_interface_timestamps(interface_name, /*repeats_request=*/false, /*needs_frames=*/true);
+  return enable_interface_timestamps(interface_name, /*repeats_request=*/false,
+                                     /*needs_frames=*/true);
 }
 
 }  // namespace synctree

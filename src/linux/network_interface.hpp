@@ -32,7 +32,7 @@ PhcAttachment enable_hardware_timestamps(std::span<const std::string> interface_
                                          bool repeats_request = false);
 /// Likewise for event messages over both Ethernet and UDP. Throws, before any change, unless the
 /// interface has the PHC of `node_interface_name`.
-void enable_frame_timestamps(const std::string& interface_name,
-                             const std::string& node_interface_name);
+PhcAttachment enable_frame_timestamps(const std::string& interface_name,
+                                      const std::string& node_interface_name);
 
 }  // namespace synctree

@@ -51,13 +51,14 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   Implementation(EventLoop& loop, const RuntimeConfig& runtime_config,
                  const NodeConfig& node_config, EventCallback event_callback,
                  const SavedState& saved_state, WarningCallback warning_callback,
-                 const CheckpointCallback& checkpoint_callback, FastPath* fast_path)
+                 const CheckpointCallback& checkpoint_callback, FastPath* fast_path,
+                 bool is_restart)
       : worker_count_(validate_worker_count(runtime_config, node_config.role)),
         runtime_config_(runtime_config),
         event_callback_(std::move(event_callback)),
         warning_callback_(std::move(warning_callback)),
         checkpoint_callback_(checkpoint_callback),
-        frames_(runtime_config, node_config.ethernet_ports, warning_callback_),
+        frames_(runtime_config, node_config.ethernet_ports, warning_callback_, is_restart),
         oscillator_(runtime_config, node_config.role),
         page_writer_(
             runtime_config.page_path,
@@ -428,10 +429,10 @@ NodeRuntime::NodeRuntime(EventLoop& loop, const RuntimeConfig& runtime_config,
       saved_state_(std::move(saved_state)),
       create_implementation_([this, &loop, runtime_config,
                               event_callback = std::move(event_callback), warning_callback,
-                              fast_path] {
-        return std::make_unique<Implementation>(loop, runtime_config, node_config_, event_callback,
-                                                saved_state_, warning_callback,
-                                                checkpoint_callback_, fast_path);
+                              fast_path, has_started = false]() mutable {
+        return std::make_unique<Implementation>(
+            loop, runtime_config, node_config_, event_callback, saved_state_, warning_callback,
+            checkpoint_callback_, fast_path, std::exchange(has_started, true));
       }),
       implementation_(create_implementation_()) {
   if (runtime_config.timestamp_mode != TimestampMode::kHardware) return;

@@ -39,8 +39,9 @@ struct MockState {
   std::atomic<int> timestamping_request_count;
   std::atomic<bool> keeps_receive_timestamping;  ///< Despite `has_lost_timestamping`.
   std::atomic<bool> blocks_workers;              ///< Between their polls.
-  std::atomic<Duration> phc_offset_start;  ///< Packets before this system time lack `phc_offset`.
-  std::atomic<Duration> next_phc_offset;   ///< If nonzero, the offset from the next Delay_Req on.
+  std::atomic<Duration> phc_offset_start;    ///< Packets before this system time lack `phc_offset`.
+  std::atomic<Duration> next_phc_offset;     ///< If nonzero, the offset from the next Delay_Req on.
+  std::atomic<bool> stamps_without_request;  ///< As if another program had enabled every PHC.
 };
 
 MockState& get_state() {
@@ -190,7 +191,8 @@ SYNCTREE_INTERPOSE int recvmmsg(int descriptor, mmsghdr* messages, unsigned capa
   const int phc_index = get_state().active_phc_index;
   const bool is_exempt = get_state().keeps_receive_timestamping && (flags & MSG_ERRQUEUE) == 0;
   if (count < 0 || (get_state().has_lost_timestamping && !is_exempt) ||
-      timestamp_configs[phc_index].tx_type != HWTSTAMP_TX_ON)
+      (timestamp_configs[phc_index].tx_type != HWTSTAMP_TX_ON &&
+       !get_state().stamps_without_request))
     return count;
   for (mmsghdr& message : std::span(messages, count)) {
     for (cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr); control != nullptr;

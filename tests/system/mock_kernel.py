@@ -39,6 +39,7 @@ class DriverState(ctypes.Structure):
         ("blocks_workers", ctypes.c_bool),
         ("phc_offset_start_ns", ctypes.c_int64),
         ("next_phc_offset_ns", ctypes.c_int64),
+        ("stamps_without_request", ctypes.c_bool),
     ]
 
 

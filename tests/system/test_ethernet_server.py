@@ -17,7 +17,7 @@ from ethernet_site import (
     EthernetSite,
     find_profile_path,
 )
-from harness import PHASE_BUDGET_NS, SYNCTREED, run_command, wait_until
+from harness import PHASE_BUDGET_NS, SYNCTREED, UTC_OFFSET_S, run_command, wait_until
 from mock_kernel import MockKernel
 from monitoring import enable_metrics
 from page_reader import read_page
@@ -290,6 +290,50 @@ def test_ports_must_share_the_nodes_phc(network, site, grandmaster, radio):
     radio.start(command)
     for index in (0, 10):
         site.start_ptp4l(f"ptp4l-{index}", "-s", f"-ipeer{index}").wait_for_offset()
+
+
+def test_bonded_port_serves_no_timestamp_of_another_phc(network, site, grandmaster, radio):
+    """The mock's next PHC is 0.4 s ahead, so a time from it is later than its own Follow_Up."""
+    kernel = MockKernel(network.directory)
+    kernel.driver.stamps_without_request = True
+    site.connect_interfaces("bond0", "peer0")
+    radio.config["network"] |= {"interface": "lo", "timestamping": "hardware"}
+    radio.config["ethernet_port"] = [{"interface": "bond0", "role": "server"}]
+    origin_fields = [f"ptp.v2.fu.preciseorigintimestamp.{unit}seconds" for unit in ("", "nano")]
+    capture = site.start_capture("peer0", "frame.time_epoch", *origin_fields)
+    site.start_daemon(grandmaster)
+    radio.start([*site.prefix, *kernel.command_prefix, SYNCTREED])
+
+    def wait_for_follow_up():
+        start_s = time.time()
+
+        def read_times():
+            frames = (tuple(frame.values()) for frame in capture.read_frames())
+            times = [(float(sent), int(s) + int(ns) / 1e9) for sent, s, ns in frames if s]
+            return times if times and times[-1][0] > start_s else None
+
+        return wait_until(read_times, "the port sends a Follow_Up")
+
+    wait_for_follow_up()
+    kernel.set_state(active_phc_index=1)
+    assert "must share /dev/ptp0" in radio.wait_for_events("ethernet_port_failed")[0]["cause"]
+    kernel.set_state(active_phc_index=0)
+    lead_s = max(origin_s - UTC_OFFSET_S - sent_s for sent_s, origin_s in wait_for_follow_up())
+    assert lead_s < PHASE_BUDGET_NS / 1e9
+
+
+def test_failover_of_the_nodes_bond_costs_only_the_ports_of_the_previous_phc(network, site, radio):
+    kernel = MockKernel(network.directory)
+    site.connect_interfaces("bond0", "uplink")
+    radio.config["network"] |= {"interface": "bond0", "timestamping": "hardware"}
+    site.add_ports(radio)
+    radio.start([*site.prefix, *kernel.command_prefix, SYNCTREED])
+
+    kernel.set_state(active_phc_index=1)
+    assert "must share /dev/ptp1" in radio.wait_for_events("ethernet_port_failed")[0]["cause"]
+    assert not get_port(radio)["link"]
+    kernel.set_state(active_phc_index=0)
+    wait_until(lambda: get_port(radio)["link"], "the port has its link again")
 
 
 @pytest.mark.parametrize(

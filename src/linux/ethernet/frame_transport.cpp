@@ -27,16 +27,24 @@ constexpr Duration kMinRequestInterval = 16s;
 }  // namespace
 
 FrameTransport::FrameTransport(RuntimeConfig config, std::span<const EthernetPortConfig> ports,
-                               WarningCallback warning_callback)
+                               WarningCallback warning_callback, bool defers_opening)
     : config_(std::move(config)), warning_callback_(std::move(warning_callback)) {
+  if (defers_opening) {
+    for (const EthernetPortConfig& port : ports) ports_.push_back({port.interface_name});
+  }
   reconfigure(ports);
 }
 
-FrameSocket FrameTransport::open_socket(const std::string& interface_name) const {
-  FrameSocket socket(interface_name, config_.timestamp_mode);
+void FrameTransport::open_socket(Port& port) const {
+  port.socket.emplace(port.interface_name, config_.timestamp_mode);
   if (config_.timestamp_mode == TimestampMode::kHardware)
-    enable_frame_timestamps(interface_name, config_.interface_name);
-  return socket;
+    port.is_bonded = enable_frame_timestamps(port.interface_name, config_.interface_name).is_bonded;
+}
+
+bool FrameTransport::check_timestamps(const Context& context, const Port& port) {
+  return context.check_timestamps() &&
+         (!port.is_bonded ||
+          find_phc_index(port.interface_name) == context.oscillator.get_attachment().phc_index);
 }
 
 void FrameTransport::reconfigure(std::span<const EthernetPortConfig> ports) {
@@ -46,7 +54,7 @@ void FrameTransport::reconfigure(std::span<const EthernetPortConfig> ports) {
   std::vector<Port> next_ports(ports.size());
   for (std::size_t index = 0; index < ports.size(); ++index) {
     const std::string& name = next_ports[index].interface_name = ports[index].interface_name;
-    if (find_port(name) == ports_.end()) next_ports[index].socket = open_socket(name);
+    if (find_port(name) == ports_.end()) open_socket(next_ports[index]);
   }
   for (Port& port : next_ports) {
     if (!port.socket) std::swap(port, *find_port(port.interface_name));
@@ -73,10 +81,10 @@ void FrameTransport::check_link(Port& port) {
   if (!port.has_link) return;
   try {
     if (!port.socket) {
-      port.socket = open_socket(name);
+      open_socket(port);
     } else if (config_.timestamp_mode == TimestampMode::kHardware &&
-               (!had_link || poll_time_ >= port.next_request_time)) {
-      // A driver reset or another program may have changed the PHC or the filter.
+               (!had_link || port.is_bonded || poll_time_ >= port.next_request_time)) {
+      // A failover, a driver reset or another program may have changed the PHC or the filter.
       port.next_request_time = poll_time_ + kMinRequestInterval;
       enable_frame_timestamps(name, config_.interface_name);
     }
@@ -116,7 +124,7 @@ bool FrameTransport::read_frames(const Context& context, std::size_t port_index)
   if (count == 0) return true;  // The call has only cleared the error of a link that went down.
   context.oscillator.prepare_conversion();
   const Instant now = context.oscillator.read_instant();
-  const bool is_valid = context.check_timestamps() && port.discarded_read_count == 0;
+  const bool is_valid = check_timestamps(context, port) && port.discarded_read_count == 0;
   for (std::size_t index = 0; index < count; ++index) {
     const auto bytes = batch.get_payload(index);
     if (bytes.size() < kEthernetHeaderSize) continue;
@@ -139,7 +147,7 @@ void FrameTransport::read_timestamps(const Context& context, std::size_t port_in
   if (count == 0) return;
   if (port_index == awaited_port_index_) slot_expiry_ = {};
   context.oscillator.prepare_conversion();
-  const bool is_valid = context.check_timestamps();
+  const bool is_valid = check_timestamps(context, port);
   for (std::size_t index = 0; index < count; ++index) {
     // A switch driver may have added a tag to the frame, and any driver may have padded it.
     const auto sent = std::ranges::find_if(port.pending_frames, [&](const QueuedFrame& frame) {

@@ -26,9 +26,10 @@ class FrameTransport {
     std::function<bool()> check_timestamps;  ///< See `TransportHandler::check_timestamps`.
   };
 
-  /// Throws as `reconfigure` does.
+  /// Throws as `reconfigure` does. With `defers_opening`, the first poll opens the ports instead,
+  /// and an unusable one only loses its link.
   FrameTransport(RuntimeConfig config, std::span<const EthernetPortConfig> ports,
-                 WarningCallback warning_callback);
+                 WarningCallback warning_callback, bool defers_opening);
 
   /// Keeps the sockets of unchanged interfaces. Throws, and changes nothing, if a new interface
   /// cannot be opened or has another PHC than the node.
@@ -63,6 +64,7 @@ class FrameTransport {
     std::optional<FrameSocket> socket;  ///< Empty while the interface is missing or unusable.
     bool has_link = false;
     bool has_warned = false;
+    bool is_bonded = false;  ///< Its PHC can change without a loss of the link.
     int discarded_read_count = 0;
     bool is_stamping = true;  ///< The timestamp of the previous event frame has arrived.
     MonotonicTime next_request_time;
@@ -70,7 +72,9 @@ class FrameTransport {
     boost::circular_buffer<QueuedFrame> pending_frames{kMaxPendingCount};
   };
 
-  [[nodiscard]] FrameSocket open_socket(const std::string& interface_name) const;
+  void open_socket(Port& port) const;
+  /// Returns whether the timestamps that were just read from `port` can be converted.
+  [[nodiscard]] static bool check_timestamps(const Context& context, const Port& port);
   void check_link(Port& port);
   void update_descriptors();
   /// Returns true if the socket may have more frames.
