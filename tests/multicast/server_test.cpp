@@ -27,6 +27,9 @@ TEST_F(ServingPort, SendsNothingBeforeTheFirstLock) {
 TEST_F(ServingPort, FirstAnnounceWaitsForTheLease) {
   snapshot.status.chain_expiry = OscillatorTime::min();
   run_for(1s);
+  // Without a lease, a grandmaster's decision states its own time as the expiry.
+  snapshot.status.chain_expiry = OscillatorTime{ports.get_next_timeout().time_since_epoch()};
+  run_for(1s);
   EXPECT_TRUE(frames.empty());
   snapshot.status.chain_expiry = now.oscillator + 1s;
   EXPECT_EQ(read_announce().quality.clock_class, 6);

@@ -64,7 +64,7 @@ void EthernetPortSet::handle_timestamp(std::size_t port_index, TimestampToken to
 void EthernetPortSet::handle_timeout(Instant now, const GrandmasterData& grandmaster) {
   // A grandmaster is locked shortly before its first lease, and would start with a degraded class.
   const bool awaits_lease = grandmaster.quality.clock_class == kClassLockedGrandmaster &&
-                            now.oscillator > snapshot_.status.chain_expiry;
+                            now.oscillator >= snapshot_.status.chain_expiry;
   is_announcing_ = snapshot_.serving && (is_announcing_ || !awaits_lease);
   std::optional<GrandmasterData> announced;
   if (is_announcing_)
