@@ -66,6 +66,41 @@ def test_unsigned_client_network_does_not_cover_a_parent(network, grandmaster):
     relay.wait_for_status(state="locked")
 
 
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_only_a_signed_objection_ends_the_relays_lock(network, grandmaster, is_signed):
+    configure_keys(grandmaster, [1], 1)
+    relay = configure_keys(network.add_daemon("relay", "relay", [grandmaster]), [1], 1)
+    relay.config["parent"][0] |= {"max_asymmetry_ns": 100_000, "min_round_trip_ns": 1}
+    radio = configure_keys(network.add_daemon("radio", "radio", [grandmaster, relay]), [1], 1)
+    if not is_signed:
+        radio.config["parent"][1]["authentication"] = False
+        unsigned = {"clients": [radio.address], "authentication": False}
+        relay.config["authentication"]["network"] = [unsigned]
+    for daemon in network.daemons:
+        daemon.start()
+    radio.wait_for_status(state="locked")
+    radio.wait_for_usable_sources()
+
+    relay.config["parent"][0]["delay_asymmetry_ns"] = 100_000_000
+    relay.reload_config()
+
+    if is_signed:
+        relay.wait_for_status(disputed=True, state="holdover")
+    else:
+        wait_until(
+            lambda: radio.query_json("sources")[1]["falseticker_reason"], "the radio objects"
+        )
+        relay.wait_for_exchanges(64)
+        assert not relay.read_events("dispute_started")
+
+
+def test_parents_with_one_address_need_the_same_keys(radio):
+    add_other_association(configure_keys(radio, [1], 1))
+    parent = {"address": "192.0.2.1", "port": 319, "authentication": False}
+    radio.config["parent"] = [parent, parent | {"port": 1319, "authentication": OTHER_KEYS}]
+    assert "parent[1].authentication must be the same" in radio.expect_start_failure(2)
+
+
 def test_unsigned_ptp4l_is_served_by_a_signing_node(network, hosts, grandmaster):
     server, client = hosts
     unsigned = [{"clients": [client.address], "authentication": False}]

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "daemon/config/address_values.hpp"
 #include "daemon/config/sa_file.hpp"
 #include "util/toml/toml_reader.hpp"
@@ -73,23 +75,20 @@ void read_port_keys(const TomlTable& root, const KeyFile& keys, NodeConfig& node
 void read_peer_keys(const TomlTable& root, const KeyFile& keys, NodeConfig& node) {
   std::vector<NetworkAuthentication>& entries = node.port.network_authentication;
   std::vector<IpNetwork> default_parents;
-  const auto parent_values = root.get_array("parent");
-  for (std::size_t index = 0; index < parent_values.size(); ++index) {
-    const IpNetwork network{node.parents[index].endpoint.address};
-    const auto value = parent_values[index].to_table().find_value("authentication");
-    if (value) {
-      entries.push_back({.networks = {network}, .authentication = keys.read_choice(*value)});
-    } else {
-      default_parents.push_back(network);
+  std::map<IpAddress, std::optional<AuthenticationConfig>> parent_keys;
+  for (std::size_t index = 0; const TomlValue& parent : root.get_array("parent")) {
+    const IpAddress& address = node.parents[index++].endpoint.address;
+    const auto value = parent.to_table().find_value("authentication");
+    const auto choice = value ? keys.read_choice(*value) : node.port.authentication;
+    // A packet's address alone selects its keys.
+    if (parent_keys.try_emplace(address, choice).first->second != choice) {
+      parent.to_table().throw_error("authentication",
+                                    "must be the same on all parents with this address");
     }
-  }
-  for (std::size_t index = 0; index < parent_values.size(); ++index) {
-    const IpNetwork network{node.parents[index].endpoint.address};
-    const auto has_network = [&](const auto& entry) { return entry.networks[0] == network; };
-    const auto entry = std::ranges::find_if(entries, has_network);
-    if (entry != entries.end() && std::ranges::count(default_parents, network) > 0) {
-      parent_values[index].to_table().throw_error(
-          "authentication", "must be set on all or none of the parents with this address");
+    if (value) {
+      entries.push_back({.networks = {{address}}, .authentication = choice});
+    } else {
+      default_parents.push_back({address});
     }
   }
   const TomlTable table = root.get_table("authentication");

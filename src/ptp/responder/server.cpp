@@ -17,6 +17,11 @@ constexpr int kMaxBatchSize = 128;
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr double kAlignmentLoadDivisor = 3;
 
+/// A port with keys still accepts unsigned messages if it is permissive, or from unsigned networks.
+bool may_be_forged(const MessagePort& port, const Message& message) {
+  return port.has_keys() && message.key_id == 0;
+}
+
 }  // namespace
 
 Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
@@ -72,7 +77,8 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
     Grantee* grantee = table_.find_grantee(packet.source, message.source_port.clock_identity);
     if (grantee == nullptr) return;
     grantee->key_id = message.key_id;
-    if (message.session && message.sequence_id == grantee->signaling_sequence_id) {
+    if (message.session && message.sequence_id == grantee->signaling_sequence_id &&
+        !may_be_forged(port_, message)) {
       objections_.update_objection(
           now.monotonic,
           {grantee->identity.clock_identity, message.objection_ns, grantee->delay_resp.expiry});
@@ -153,8 +159,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
 
 void Server::store_report(MonotonicTime now, const Grantee& grantee, const Message& request) const {
   ReportStore* const store = admission_.get_config().report_store;
-  // A permissive port also accepts unsigned requests, which anyone can forge.
-  if (store == nullptr || (port_.has_keys() && request.key_id == 0)) return;
+  if (store == nullptr || may_be_forged(port_, request)) return;
   store->add_section(now, grantee.endpoint.address, grantee.identity.clock_identity,
                      request.report);
 }
