@@ -33,6 +33,10 @@ struct Port {
 class Importer {
  public:
   explicit Importer(Ptp4lConfig& source) : source_(source), global_(source.get_global()) {
+    if (const auto* type = source.find_option(global_, "clock_type");
+        type != nullptr && boost::iends_with(type->value, "_TC")) {
+      source.throw_error(type->line_number, "a transparent clock is not supported");
+    }
     for (Section& section : source.get_ports()) ports_.push_back(classify_port(section));
     if (ports_.empty())
       throw InputError(source.get_path() + ": the file has no port; name one with --interface");

@@ -22,8 +22,7 @@ constexpr auto kNotes = std::to_array<Note>({
      "the class and the accuracy follow the node's state and bound"},
     {"logAnnounce logSync logMinDelayReq announceReceipt syncReceipt logQuery operLog",
      "G.8275.1 fixes the rates, and unicast ones are negotiated; see rate_hz"},
-    {"priority1 priority2 dataset_comparison BMCA G.8275. maxStepsRemoved gmCapable "
-     "clock_type",
+    {"priority1 priority2 dataset_comparison BMCA G.8275. maxStepsRemoved gmCapable",
      "parents are selected by bound, class and local_priority"},
     {"logging_level verbose use_syslog summary_interval message_tag",
      "events go to standard error; see [metrics]"},

@@ -80,6 +80,7 @@ def test_keys_are_imported_for_each_port(radio):
         ("[eth0\n", ":1: expected [SECTION]"),
         ("[eth0]\n", 'port "eth0" uses multicast over UDP'),
         ("[eth0]\ndelay_mechanism P2P\n", ":2: delay_mechanism P2P is not supported"),
+        ("[global]\nclock_type E2E_TC\n[eth0]\n", ":2: a transparent clock is not supported"),
         ("[eth0]\nunicast_listen yes\n", ':2: unicast_listen must be an integer, got "yes"'),
         ("[eth0]\nunicast_master_table 7\n", ":2: no [unicast_master_table] has table_id 7"),
     ],
@@ -144,8 +145,8 @@ def test_client_with_a_long_grant_returns_after_the_replacement(network, hosts, 
     relay.wait_for_status(state="locked")
     lock_time_s = time.monotonic()
 
-    # Without the recall, the client would return after 45 minutes.
-    wait_until(lambda: relay.get_counter("reply_count"), "the client is served")
+    # Protocol timers take up to 5 s. Without the recall, the client would return after 45 minutes.
+    wait_until(lambda: relay.get_counter("reply_count"), "the client is served", timeout_s=10)
     print(f"served {time.monotonic() - lock_time_s:.1f} s after the lock")
     offset_count = log_path.read_text().count("master offset")
     wait_until(lambda: log_path.read_text().count("master offset") > offset_count, "a new offset")
