@@ -85,3 +85,28 @@ announce class 6 over the budget. `EXTERNAL_GRANDMASTER_PROPERTIES_NP` joins two
 
 yanglint 2.1.30 (`-t get`) accepted the output of `synctreectl o-ran-sync` against revision 2022-08-15 for a free-running, a locked and a holdover radio and for a grandmaster, and rejected a damaged identity.
 That mode does not resolve `local-port-number` against `ietf-interfaces`.
+
+## Independent testing
+
+| Defect | Cause and fix |
+|---|---|
+| After a failover to another NIC, a port on a bond served that NIC's time with class 6 for up to 16 s | Its PHC was checked every 16 s, and a failover keeps the carrier. A bonded port now compares its PHC with the node's after each read of timestamps |
+| A failover of the node's own bond ended the daemon | The new runtime refused the ports of the previous PHC, as a start does. They now only lose their link |
+| A grandmaster's first Announce messages could still have class 165 | Without a lease, the expiry equals the time of the decision, so an Announce in the same poll passed the comparison |
+| A client in an unsigned network could put a signed relay into holdover, by an objection within an hour of an edit | A node with keys now ignores unsigned objections, as it did reports. That includes a permissive node. The holder of any association's key can still object |
+| Of two parents with one address and different keys, the first table applied to both, even `false` | The file is refused |
+| `import-ptp4l` turned an end-to-end transparent clock into a radio | The file is refused |
+| The tests took ptp4l's offset of 0 before its first path delay for a measurement, so they would have passed without Delay_Resp or with a wrong time | They now need a path delay |
+| The fleet planned a reload for a first port, and never matched the digest of a node with another association | The restart digest has a flag for ports, and both programs hash the other associations by spp |
+
+These held (`run`, one run each):
+
+- PHC jumps of 20 ms, -100 ms and 1 s, one during a pause, and a suspend: no Follow_Up had a wrong time.
+- `phc2sys -a -r` 3.1.1 and 4.4 with 12 ports stopped following after the grandmaster's crash, or the node's.
+- A port on a bridge, and on its member, with the address that each receives. A port beside IPv4 and IPv6 unicast on one interface.
+- 1.5 million requests from 500 identities in 3.4 s cost only the flooded port its replies.
+- Twelve reloads that moved signed clients and a parent between key tables, with three workers: no holdover.
+- `recall` with two server addresses, one and four workers, and lines without a server address: served after 4.9 to 5.0 s. Timers set that figure, so the test now asserts 10 s.
+- `import-ptp4l` on each sample of linuxptp 4.4, and on 27 variants of how its two files are saved.
+
+Not tried: real bonds and VLAN interfaces, whose drivers the test host lacks, and a port under the packaged unit.

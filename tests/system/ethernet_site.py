@@ -6,7 +6,7 @@ from pathlib import Path
 from subprocess import PIPE
 
 from harness import PHASE_BUDGET_NS, SYNCTREED, run_command, wait_until
-from test_ptp4l_network import HOST_SETTINGS, get_ptp4l_version
+from test_ptp4l_network import HOST_SETTINGS, get_ptp4l_version, read_offsets_ns
 
 NON_FORWARDABLE_ADDRESS, FORWARDABLE_ADDRESS = "01:80:c2:00:00:0e", "01:1b:19:00:00:00"
 DOC_PATH = "share/doc/linuxptp"
@@ -85,8 +85,7 @@ class Ptp4l:
         )
 
     def read_offsets_ns(self):
-        log = self.base_path.with_suffix(".log").read_text()
-        return [int(offset) for offset in re.findall(r"master offset +(-?\d+)", log)]
+        return read_offsets_ns(self.base_path.with_suffix(".log"))
 
     def wait_for_offset(self, start_index=None):
         """Waits for a measurement within the phase budget; by default, for a new one."""

@@ -54,10 +54,15 @@ def start_server(daemon, hosts):
     daemon.start([*server.command_prefix, SYNCTREED])
 
 
+def read_offsets_ns(log_path):
+    """Until it has a path delay, a free-running ptp4l logs an offset of 0 for any time."""
+    pattern = r"master offset +(-?\d+) .* path delay +-?[1-9]"
+    return list(map(int, re.findall(pattern, log_path.read_text())))
+
+
 def wait_for_small_offset(log_path):
     def has_small_offset():
-        offsets_ns = re.findall(r"master offset +(-?\d+)", log_path.read_text())
-        return any(abs(int(offset_ns)) < PHASE_BUDGET_NS for offset_ns in offsets_ns)
+        return any(abs(offset_ns) < PHASE_BUDGET_NS for offset_ns in read_offsets_ns(log_path))
 
     wait_until(has_small_offset, "ptp4l measures an offset within the phase budget")
 
