@@ -97,7 +97,6 @@ That mode does not resolve `local-port-number` against `ietf-interfaces`.
 | Of two parents with one address and different keys, the first table applied to both, even `false` | The file is refused |
 | `import-ptp4l` turned an end-to-end transparent clock into a radio | The file is refused |
 | The tests took ptp4l's offset of 0 before its first path delay for a measurement, so they would have passed without Delay_Resp or with a wrong time | They now need a path delay |
-| The fleet planned a reload for a first port, and never matched the digest of a node with another association | The restart digest has a flag for ports, and both programs hash the other associations by spp |
 
 These held (`run`, one run each):
 

@@ -22,6 +22,10 @@ bool may_be_forged(const MessagePort& port, const Message& message) {
   return port.has_keys() && message.key_id == 0;
 }
 
+bool needs_high_rate(const std::optional<SessionTlv>& session) {
+  return session && !session->is_standby && session->rate_need == RateNeed::kHigh;
+}
+
 }  // namespace
 
 Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t random_seed)
@@ -128,13 +132,10 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
   if (order != RequestOrder::kEarlier) {
     grantee->request_time = now;
     grantee->endpoint.interface_index = packet.source.interface_index;
+    store_report(now, *grantee, request);
   }
   ++reply_count_;
-  if (!request.report.empty() && order != RequestOrder::kEarlier)
-    store_report(now, *grantee, request);
-  if (const auto& session = grantee->session;
-      session && !session->is_standby && session->rate_need == RateNeed::kHigh)
-    high_need_time_.store(now, std::memory_order_relaxed);
+  if (needs_high_rate(grantee->session)) high_need_time_.store(now, std::memory_order_relaxed);
   if (!grantee->uses_short_exchange()) {
     transmitter_.send_delay_resp(*grantee, request, *packet.receive_time,
                                  admission_.select_overflow_distance(now, *grantee));
@@ -159,7 +160,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
 
 void Server::store_report(MonotonicTime now, const Grantee& grantee, const Message& request) const {
   ReportStore* const store = admission_.get_config().report_store;
-  if (store == nullptr || may_be_forged(port_, request)) return;
+  if (request.report.empty() || store == nullptr || may_be_forged(port_, request)) return;
   store->add_section(now, grantee.endpoint.address, grantee.identity.clock_identity,
                      request.report);
 }
