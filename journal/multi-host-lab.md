@@ -147,3 +147,16 @@ What held:
   sees packets in bundles and across hosts.
 - A different `--set` or `--duration-s`, a repeated index, a host restarted during the handshake, hosts without nodes, and 200
   connections with random or oversized frames.
+
+### The datagram transport and the void rule
+
+Three kinds of run could pass although a host was late or its packets were lost. All are void now.
+
+- Up to 2% of a run could be slow without a break, if there was no violation. That passes runs 2 and 3 above, in which the lab itself
+  took thousands of radios out of lock, and so out of the checks that need a lock. Five slow seconds in a row void any run again. The budget for scattered ones stays.
+- Loss was a share of all packets into a host. Among 60 hosts, every packet of one sender could be lost, as at a wrong MTU, while its small statuses arrived.
+  A lost packet can hide a violation: the fault that it carries never reaches its node. The limit of 2% now also applies to each sender.
+- For the same reason, all packets could be lost for 2% of a run, which is 8 s of carrier. A run of 100 s passed with 1.5 s of that (`run`). The limit is now 1 s, as for a status. A first version counted only the time without any packet, and passed that run too, so it now counts the time in which most are lost.
+
+Five runs each received 6,000 malformed datagrams with the source of a host's entry. Truncated ones, wrong senders and requests for
+any sequence number changed nothing. Unknown types with high sequence numbers, packets with random headers, and statuses with extreme values voided the run. None crashed a host.

@@ -16,6 +16,8 @@ constexpr Duration kMaxClockSkew = 20ms;
 constexpr Duration kMinHarmfulStreak = 5s;
 /// Of the run's time, and of its packets. A host's own stalls have the same limit.
 constexpr double kMaxImpairedShare = 0.02;
+/// One datagram can carry this many packets, which are a large share of a sender with few.
+constexpr double kSenderLossAllowance = 32;
 constexpr double kMaxDroppedShare = 1e-4;
 
 double to_milliseconds(Duration duration) { return to_seconds(duration) * 1e3; }
@@ -51,6 +53,15 @@ void CrossingStatistics::add_window(const LatencyHistogram& window) {
   max_slow_streak = std::max(max_slow_streak, slow_streak);
 }
 
+void CrossingStatistics::add_sender(HostIndex host, const LossTracker& losses) {
+  const std::uint64_t lost_count = losses.get_lost_count();
+  lost_packet_count += lost_count;
+  const double max_lost_count =
+      kSenderLossAllowance + kMaxImpairedShare * (losses.get_received_count() + lost_count);
+  if (lost_count > max_lost_count || losses.get_max_outage_duration() > kMaxLatency)
+    lossy_sender = host;
+}
+
 double CrossingStatistics::compute_ratio(std::uint64_t packet_count) const {
   return packet_count / std::max<double>(latencies.get_count() + lost_packet_count, 1);
 }
@@ -69,8 +80,7 @@ void CrossingStatistics::merge(const CrossingStatistics& other) {
   cpu_time += other.cpu_time;
 }
 
-std::optional<std::string> CrossingStatistics::find_void_reason(Duration duration,
-                                                                bool has_violations) const {
+std::optional<std::string> CrossingStatistics::find_void_reason(Duration duration) const {
   if (const Duration delay = std::max(latencies.get_maximum(), max_status_age);
       delay > kMaxLatency) {
     return fmt::format("a message from another host took {:.1f} s", to_seconds(delay));
@@ -80,7 +90,7 @@ std::optional<std::string> CrossingStatistics::find_void_reason(Duration duratio
                        to_milliseconds(max_clock_skew));
   }
   if (slow_time > kLatencyWindow + kMaxImpairedShare * duration ||
-      (has_violations && max_slow_streak >= kMinHarmfulStreak)) {
+      max_slow_streak >= kMinHarmfulStreak) {
     return fmt::format("for {:.0f} s, half of the packets from other hosts took over {:g} ms",
                        to_seconds(slow_time), to_milliseconds(kMaxMedianLatency));
   }
@@ -90,6 +100,10 @@ std::optional<std::string> CrossingStatistics::find_void_reason(Duration duratio
         "from host {}",
         100 * compute_ratio(lost_packet_count), 100 * compute_ratio(late_packet_count),
         to_milliseconds(kMaxTailLatency), worst_sender.value_or(0));
+  }
+  if (lossy_sender) {
+    return fmt::format("over {:g}% of the packets from host {} were lost, or most for over {} s",
+                       100 * kMaxImpairedShare, *lossy_sender, kMaxLatency / 1s);
   }
   if (dropped_bundle_count > kMaxDroppedShare * sent_packet_count) {
     return fmt::format("the kernel dropped {} bundles for other hosts; raise net.core.rmem_max",

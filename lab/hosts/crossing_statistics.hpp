@@ -7,6 +7,7 @@
 #include <string>
 
 #include "lab/hosts/host_list.hpp"
+#include "lab/hosts/loss_tracker.hpp"
 #include "lab/model/scenario_time.hpp"
 
 namespace synctree::lab {
@@ -47,16 +48,18 @@ struct CrossingStatistics {
   std::uint64_t lost_packet_count = 0;    ///< On their way to this host.
   std::uint64_t late_packet_count = 0;    ///< Received after over `kMaxTailLatency`.
   std::optional<HostIndex> worst_sender;  ///< It sent most of the lost and late packets.
+  /// A host that lost too many packets to this one, however small its share of the traffic.
+  std::optional<HostIndex> lossy_sender;
   Duration cpu_time{};
 
   /// Takes the latencies of one `kLatencyWindow`.
   void add_window(const LatencyHistogram& window);
+  /// Call once for each other host.
+  void add_sender(HostIndex host, const LossTracker& losses);
   void merge(const CrossingStatistics& other);
   /// Returns the share of the packets for this host that `packet_count` is.
   [[nodiscard]] double compute_ratio(std::uint64_t packet_count) const;
-  /// A late packet cannot hide a violation, but it can cause one, so `has_violations` is stricter.
-  [[nodiscard]] std::optional<std::string> find_void_reason(Duration duration,
-                                                            bool has_violations) const;
+  [[nodiscard]] std::optional<std::string> find_void_reason(Duration duration) const;
 };
 
 }  // namespace synctree::lab

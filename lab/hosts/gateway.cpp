@@ -92,7 +92,7 @@ void Gateway::handle_status(Peer& peer, const Status& status, ScenarioTime now) 
   statistics_.max_status_age =
       std::max(statistics_.max_status_age, now - std::max(peer.status_time, kBootDuration));
   peer.status_time = status.time;
-  peer.lost_count = status.packet_count - std::min(status.packet_count, peer.received_count);
+  peer.losses.record_status(status.time, status.packet_count);
   peer.next_min_delay = std::min(peer.next_min_delay, now - status.time);
   if (peer.min_delay != kNever && status.min_delay != kNever) {
     const Duration skew = std::chrono::abs(peer.min_delay - status.min_delay) / 2;
@@ -111,7 +111,7 @@ void Gateway::forward_packets(Peer& peer, std::span<const std::uint8_t> bundle, 
     }
     writer_->add_packet(socket_.get(), header, packet->get_payload());
     if (header.egress_time < kBootDuration) continue;
-    ++peer.received_count;
+    peer.losses.record_packet();
     if (now - header.egress_time > kMaxTailLatency) ++peer.late_count;
     window_latencies_.add_latency(now - header.egress_time);
   }
@@ -138,9 +138,10 @@ CrossingStatistics Gateway::get_statistics(ScenarioTime end_time) const {
     const Peer& peer = peers_[host];
     const Duration age = end_time - std::max(peer.status_time, kBootDuration);
     statistics.max_status_age = std::max(statistics.max_status_age, age);
-    statistics.lost_packet_count += peer.lost_count;
+    statistics.add_sender(host, peer.losses);
     statistics.late_packet_count += peer.late_count;
-    if (const std::uint64_t count = peer.lost_count + peer.late_count; count > worst_count) {
+    if (const std::uint64_t count = peer.losses.get_lost_count() + peer.late_count;
+        count > worst_count) {
       worst_count = count;
       statistics.worst_sender = host;
     }

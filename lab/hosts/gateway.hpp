@@ -46,10 +46,9 @@ class Gateway {
     Duration next_min_delay = kNever;  ///< In the current window.
     ScenarioTime status_time{};        ///< `Status::time` of the newest status.
     CheckProgress progress;
-    std::uint64_t sent_count = 0;      ///< Packets for that host, sent after the boot.
-    std::uint64_t received_count = 0;  ///< Such packets from it.
-    std::uint64_t lost_count = 0;      ///< Until the newest status.
-    std::uint64_t late_count = 0;      ///< Received after over `kMaxTailLatency`.
+    std::uint64_t sent_count = 0;  ///< Packets for that host, sent after the boot.
+    LossTracker losses;            ///< Of such packets from it.
+    std::uint64_t late_count = 0;  ///< Received after over `kMaxTailLatency`.
   };
 
   void queue_statuses(ScenarioTime now, PacketChannel& channel);

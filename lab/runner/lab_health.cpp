@@ -17,8 +17,7 @@ double compute_stall_s(const Scenario& scenario, const SamplingStatistics& sampl
          std::max<double>(sampling.sample_count, 1);
 }
 
-std::optional<std::string> find_void_reason(const Scenario& scenario, const LabHealth& health,
-                                            bool has_violations) {
+std::optional<std::string> find_void_reason(const Scenario& scenario, const LabHealth& health) {
   const SamplingStatistics& sampling = health.sampling;
   if (sampling.max_lag > kMaxSamplingLag) {
     return fmt::format("the checker's sampling fell {:.1f} s behind", to_seconds(sampling.max_lag));
@@ -35,7 +34,7 @@ std::optional<std::string> find_void_reason(const Scenario& scenario, const LabH
     return "the host's CLOCK_REALTIME, which kernel timestamps use, was stepped";
   }
   if (health.load.overload || !health.crossing) return health.load.overload;
-  return health.crossing->find_void_reason(scenario.duration, has_violations);
+  return health.crossing->find_void_reason(scenario.duration);
 }
 
 void add_health(const LabHealth& health, LabHealth& total) {
@@ -91,13 +90,13 @@ std::map<std::string, double> compute_lab_metrics(const Scenario& scenario,
 }  // namespace
 
 RunDescription describe_live_run(const Scenario& scenario, std::span<const HostSummary> summaries,
-                                 const std::vector<HostAddress>& hosts, bool has_violations) {
+                                 const std::vector<HostAddress>& hosts) {
   RunDescription run{.mode = "run"};
   LabHealth total;
   for (HostIndex index = 0; index < summaries.size(); ++index) {
     const auto& [health, phases] = summaries[index];
     add_health(health, total);
-    const std::optional<std::string> reason = find_void_reason(scenario, health, has_violations);
+    const std::optional<std::string> reason = find_void_reason(scenario, health);
     run.hosts.push_back({hosts.empty() ? "" : hosts[index].text, reason,
                          compute_lab_metrics(scenario, health), phases});
     if (!reason || run.void_reason) continue;

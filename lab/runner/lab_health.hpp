@@ -39,7 +39,6 @@ struct HostSummary {
 /// `hosts` unless it is empty.
 [[nodiscard]] RunDescription describe_live_run(const Scenario& scenario,
                                                std::span<const HostSummary> summaries,
-                                               const std::vector<HostAddress>& hosts = {},
-                                               bool has_violations = false);
+                                               const std::vector<HostAddress>& hosts = {});
 
 }  // namespace synctree::lab

@@ -138,8 +138,7 @@ class LiveRun {
     const CheckResult result = checker.finish_checks(scenario_.duration);
     phases_.end_phase("check");
     summaries.front().phases = phases_.list_phases();
-    RunDescription description =
-        describe_live_run(scenario_, summaries, options_.hosts, result.has_violations());
+    RunDescription description = describe_live_run(scenario_, summaries, options_.hosts);
     description.node_hosts = node_hosts_;
     return report_result_(description, result);
   }

@@ -47,18 +47,17 @@ TEST(CrossingStatistics, VoidsARunOnlyPastALimit) {
   CrossingStatistics statistics{.slow_time = 1s, .max_clock_skew = 19ms, .late_packet_count = 19};
   for (int index = 0; index < 1000; ++index)
     statistics.latencies.add_latency(index < 19 ? 900ms : 2ms);
-  EXPECT_EQ(statistics.find_void_reason(10s, false), std::nullopt);
+  EXPECT_EQ(statistics.find_void_reason(10s), std::nullopt);
   EXPECT_EQ(statistics.latencies.compute_quantile(0.5), 2100us);
 
   statistics.dropped_bundle_count = 1;
-  EXPECT_THAT(statistics.find_void_reason(10s, false), Optional(HasSubstr("dropped 1 bundles")));
+  EXPECT_THAT(statistics.find_void_reason(10s), Optional(HasSubstr("dropped 1 bundles")));
   statistics.late_packet_count += 5;
-  EXPECT_THAT(statistics.find_void_reason(10s, false),
-              Optional(HasSubstr("2.4% took over 62.5 ms")));
+  EXPECT_THAT(statistics.find_void_reason(10s), Optional(HasSubstr("2.4% took over 62.5 ms")));
   statistics.slow_time = 2s;
-  EXPECT_THAT(statistics.find_void_reason(10s, false), Optional(HasSubstr("took over 20 ms")));
+  EXPECT_THAT(statistics.find_void_reason(10s), Optional(HasSubstr("took over 20 ms")));
   statistics.latencies.add_latency(1100ms);
-  EXPECT_THAT(statistics.find_void_reason(10s, false), Optional(HasSubstr("took 1.1 s")));
+  EXPECT_THAT(statistics.find_void_reason(10s), Optional(HasSubstr("took 1.1 s")));
 }
 
 }  // namespace

@@ -23,29 +23,57 @@ TEST(LabHealth, BusyDaemonIsNotAnOverloadButBusyRadioHostIs) {
   EXPECT_TRUE(is_overloaded(usage, 5s, true));
 }
 
-CrossingStatistics make_crossing(int slow_window_count) {
+CrossingStatistics make_crossing(int slow_window_count, int slow_window_stride = 1) {
   CrossingStatistics crossing;
   for (int index = 0; index < 420; ++index) {
+    const bool is_slow =
+        index % slow_window_stride == 0 && index / slow_window_stride < slow_window_count;
     LatencyHistogram window;
-    window.add_latency(index < slow_window_count ? 25ms : 3ms);
+    window.add_latency(is_slow ? 25ms : 3ms);
     crossing.add_window(window);
   }
   return crossing;
 }
 
-TEST(LabHealth, SlowCrossingsVoidAFailureSoonerThanAPass) {
-  EXPECT_EQ(make_crossing(4).find_void_reason(420s, true), std::nullopt);
-  EXPECT_THAT(make_crossing(5).find_void_reason(420s, true), Optional(HasSubstr("for 5 s")));
-  EXPECT_EQ(make_crossing(9).find_void_reason(420s, false), std::nullopt);
-  EXPECT_THAT(make_crossing(10).find_void_reason(420s, false), Optional(HasSubstr("for 10 s")));
+TEST(LabHealth, SlowCrossingsVoidARunByTheirStreakOrTheirSum) {
+  EXPECT_EQ(make_crossing(4).find_void_reason(420s), std::nullopt);
+  EXPECT_THAT(make_crossing(5).find_void_reason(420s), Optional(HasSubstr("for 5 s")));
+  EXPECT_EQ(make_crossing(9, 2).find_void_reason(420s), std::nullopt);
+  EXPECT_THAT(make_crossing(10, 2).find_void_reason(420s), Optional(HasSubstr("for 10 s")));
+}
+
+/// Host 7 sends 10 packets for each of 4,200 statuses, which is 1% of the receiver's traffic.
+std::optional<std::string> find_sender_void_reason(const auto& is_lost) {
+  LossTracker losses;
+  for (int sent_count = 1; sent_count <= 42'000; ++sent_count) {
+    if (!is_lost(sent_count)) losses.record_packet();
+    if (sent_count % 10 == 0) losses.record_status(sent_count * 10ms, sent_count);
+  }
+  CrossingStatistics crossing;
+  for (int index = 0; index < 4'200'000; ++index) crossing.latencies.add_latency(3ms);
+  crossing.add_sender(7, losses);
+  return crossing.find_void_reason(420s);
+}
+
+TEST(LabHealth, OtherHostsTrafficDoesNotHideTheLossesOfOneSender) {
+  EXPECT_EQ(find_sender_void_reason([](int index) { return index % 60 == 0; }), std::nullopt);
+  EXPECT_THAT(find_sender_void_reason([](int index) { return index % 40 == 0; }),
+              Optional(HasSubstr("from host 7 were lost")));
+}
+
+TEST(LabHealth, OutageOfPacketsVoidsARunAlthoughStatusesArrive) {
+  EXPECT_EQ(find_sender_void_reason([](int index) { return index / 90 == 50; }), std::nullopt);
+  EXPECT_THAT(
+      find_sender_void_reason([](int index) { return index / 130 == 50 && index % 7 != 0; }),
+      Optional(HasSubstr("from host 7 were lost")));
 }
 
 TEST(LabHealth, LostAndLateCrossingsShareOneLimit) {
   CrossingStatistics crossing = make_crossing(0);
   crossing.lost_packet_count = 5;
-  EXPECT_EQ(crossing.find_void_reason(420s, false), std::nullopt);
+  EXPECT_EQ(crossing.find_void_reason(420s), std::nullopt);
   crossing.late_packet_count = 5;
-  EXPECT_THAT(crossing.find_void_reason(420s, false), Optional(HasSubstr("1.2% of the packets")));
+  EXPECT_THAT(crossing.find_void_reason(420s), Optional(HasSubstr("1.2% of the packets")));
 }
 
 TEST(LabHealth, OnlyLongOrContinuousWaitsAreAnOverload) {

@@ -222,6 +222,8 @@ def test_host_listens_only_on_its_entry_and_ignores_strangers(network, tmp_path)
     # The nodes' loopback network has the rest.
     addresses = set(list_listening_addresses(pid)) - {f"{address}:{port}"}
     assert all(address.endswith((":25998", ":25999")) for address in addresses)
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection((address, port))
     # A status from the future would end the run at once, if it were from the entry of a host.
     with socket.socket(type=socket.SOCK_DGRAM) as stranger:
         for size in range(100):
