@@ -25,3 +25,17 @@ The last three rows have the failure at 50 s instead of 150 s. At 80% load, the 
 
 Every radio of a draining server is asked to move, even if one slot is missing, so a radio changes its parent up to seven times. It stays locked through them.
 Flagging only as many radios as are denied would cause fewer changes, but some of those have no other parent, so it needs a slower search. Not built.
+
+## Independent test
+
+Eight to twelve relays with 20 slots each, at 90 to 98% load after the failures (`simulate`, one or two seeds each). Every radio locked again:
+
+| Network | Longest re-lock, s |
+|---|---|
+| Ring; with 5% or 10% loss; in the standard exchange | 10.4; 11.1; 8.3 |
+| Ring with two failures, 5 s apart | 8.0 |
+| Mesh with two or three parents; with 5% loss; also with two failures | 7.8; 6.7; 4.2 |
+| Mesh in which one relay returns and another fails | 8.8 |
+| Ring that is limited by `max_exchange_rate_hz`, so that all radios are at 2 Hz | 25.2 |
+
+When both neighbours of one relay failed, exactly the 12 radios for which no assignment exists stayed unlocked.

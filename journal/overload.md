@@ -54,3 +54,24 @@ The 12 ptp4l clients and 200 radios (`run`) end with every radio locked at 16 Hz
 
 The sweep limits the servers of a fifth of its schedules on proven links. It leaves out surveyed links, because the checker's duration of a survey assumes its full rate.
 `sweep --count 1500 --links proven --seed 3902` had no unsafe schedule. Of the 37 with an avoidable miss, 8 had a limited server, which is their share of all.
+
+## Independent test
+
+No wrong time, false bound or starved client was found. The live runs were on a shared machine, one trial each.
+
+| Case | Result |
+|---|---|
+| 64 radios at 2 Hz (`simulate`): the relay's parent or grandmaster dies; 5% loss | No radio loses its lock, and the mean rate stays at 2.0 Hz. The widest bound is 974 ns, against 486 at 16 Hz |
+| The same, and the relay is power-cycled | All lock again in 1.1 s, against 0.5 s |
+| 15,000 generated radios (`run`): the grandmaster, and then the relay, is stopped for 3 s | No cancellation. A real radio locks again 0.1 and 0.3 s after the relay |
+| 20,000 generated radios, of which about 30% or 70% ignore their limit (`run`) | No cancellation, and a real radio stays locked. The slowest client gets 4.9 or 4.3 Hz, and the p99 latency is 100 ms, where requests are dropped |
+| 70,000 radios on two workers, 20,000 further grant requests a second, and two reloads (`run`) | 65,536 are admitted, in 65 MB. The relay and a real radio stay locked. 11,278 grants were cancelled while other programs took the cores |
+| The end of those three loads | A real radio is back at 16 Hz within about 6 s |
+| carrier at `radio_scale` 0.01, seed 77, without overload (`simulate`) | The median and p99 bounds are 712 and 998 ns, against 712 and 995 before |
+| Release 0.7.0 at 64 Hz, in both exchanges (`run`) | It falls to 16 Hz and returns, and keeps its lock |
+| ptp4l 3.1 and ptpd (`run`) | Sync falls to 4 Hz and returns. If the first grant was in the overload, both keep sending Delay_Req at 4 Hz |
+| A first survey (`simulate`) | The first lock takes 211, 409 and 818 s at 8, 4 and 2 Hz. Radios that failed over to a standby with an incomplete survey held over for 415 s. One new radio among 19 locked ones, at a mean of 3 Hz, takes 280 s |
+| Complete surveys, then 2 Hz for 30 minutes (`simulate`) | No radio loses its lock, and the widest bound is 982 ns |
+
+Finishing first surveys one after another would halve their mean duration, but not that of the last. Not built.
+The generator does not retry at the end of a lease, so the radios that ignore their limit stand in for that burst.

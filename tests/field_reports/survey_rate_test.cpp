@@ -19,6 +19,9 @@ TEST(SurveyRate, ClientSlowsDownWhenItsServerAdmitsAnother) {
   EXPECT_NEAR(fast_client.get_status().parents.at(0).rate_hz, 45.3, 0.1);
   network.run_for(kFirstLockTimeout);
   EXPECT_TRUE(fast_client.is_locked() && late_client.is_locked());
+  const double late_rate_hz = late_client.get_status().parents.at(0).rate_hz;
+  EXPECT_GE(late_rate_hz, 16);
+  EXPECT_LE(fast_client.get_status().parents.at(0).rate_hz + late_rate_hz, 64);
 }
 
 }  // namespace

@@ -56,9 +56,12 @@ TEST_F(LoadAdmissionTest, DeniedRateIncreaseKeepsThePreviousGrant) {
   ASSERT_EQ(offer_clients(2, kStandardClient, -2), 2);
   EXPECT_EQ(request_grants(1, kStandardClient, -7), 0);
   EXPECT_GT(request_grants(2, kStandardClient, -3), 0);
+  set_capacity(10);
+  run_for(3s);
+  sent.clear();
   run_for(2s);
   EXPECT_EQ(count_sent(MessageType::kSync, 1), 8);
-  EXPECT_NEAR(count_sent(MessageType::kSync, 2), 12, 4);
+  EXPECT_EQ(count_sent(MessageType::kSync, 2), 16);
 }
 
 TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
@@ -76,6 +79,29 @@ TEST_F(LoadAdmissionTest, PreemptsOnlyTheLowerRankedWorkThatARequestNeeds) {
   EXPECT_NE(send_delay_req(9, 1), nullptr);
   EXPECT_EQ(offer_clients(1, kStandbyRelay, -5), 1);
   EXPECT_EQ(server.get_counters().active_client_count, 5);
+}
+
+TEST_F(LoadAdmissionTest, RequestThatCannotFitPreemptsNoStandby) {
+  set_capacity(10);
+  ASSERT_EQ(offer_clients(9, kActiveRadio) + offer_clients(1, kStandbyRadio), 10);
+  EXPECT_EQ(request_grants(21, kStandardClient, -7), 0);
+  run_for(250ms);
+  EXPECT_EQ(request_grants(21, kStandardClient, -7), 0);
+  EXPECT_EQ(server.get_counters().standby_client_count, 1);
+  EXPECT_GT(request_grants(21, kStandardClient), 0);
+  EXPECT_EQ(server.get_counters().standby_client_count, 0);
+}
+
+TEST_F(LoadAdmissionTest, SurveyRatesEvictNoStandbyAndYieldToItsPromotion) {
+  set_capacity(100);
+  ASSERT_EQ(offer_clients(20, kStandbyRadio, -1) + offer_clients(20, kActiveRadio), 40);
+  EXPECT_EQ(offer_clients(61, kActiveRadio, -6), 60);
+  EXPECT_EQ(server.get_counters().standby_client_count, 20);
+  for (std::uint32_t client = 1; client <= 20; ++client)
+    EXPECT_GT(request_grants(client, kActiveRadio), 0);
+  run_for(0s);
+  EXPECT_EQ(count_at_rate(16), 100);
+  EXPECT_EQ(server.get_counters().preemption_count, 0);
 }
 
 TEST_F(LoadAdmissionTest, SurveyRatesNeitherStarveNorEvictOtherClients) {

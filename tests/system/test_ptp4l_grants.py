@@ -102,3 +102,27 @@ def test_ptp4l_resumes_after_a_crash_of_the_server(network, hosts, grandmaster):
     grandmaster.stop(signal.SIGKILL)
     start_server(grandmaster, hosts)
     grandmaster.wait_for_counter("reply_count", SYNC_RATE_HZ)
+
+
+@pytest.mark.parametrize("hosts", ["UDPv4"], indirect=True)
+def test_ptp4l_keeps_its_parent_while_an_overload_lowers_its_rate(network, hosts, grandmaster):
+    start_server(grandmaster, hosts)
+    grandmaster.wait_for_status(serving=True)
+    client = Ptp4lClient(network, hosts[1], hosts[0].address)
+    wait_until(lambda: "master offset" in client.read_log(), "ptp4l measures an offset")
+
+    def measure_sync_rate_hz():
+        first_count, start_time = client.read_sync_count()
+        time.sleep(2)
+        last_count, end_time = client.read_sync_count()
+        return (last_count - first_count) / (end_time - start_time)
+
+    for capacity_hz, expected_rate_hz in ((20, 4), (1000, SYNC_RATE_HZ)):
+        grandmaster.config["server"]["max_exchange_rate_hz"] = capacity_hz
+        grandmaster.reload_config()
+        wait_until(
+            lambda: measure_sync_rate_hz() == pytest.approx(expected_rate_hz, rel=0.25),
+            f"ptp4l receives {expected_rate_hz} Sync messages a second",
+        )
+    assert grandmaster.get_counter("preemption_count") == 0
+    assert client.read_log().count("to UNCALIBRATED") == 1
