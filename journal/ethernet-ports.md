@@ -109,3 +109,8 @@ These held (`run`, one run each):
 - `import-ptp4l` on each sample of linuxptp 4.4, and on 27 variants of how its two files are saved.
 
 Not tried: real bonds and VLAN interfaces, whose drivers the test host lacks, and a port under the packaged unit.
+
+## Independent test of the client port
+
+`tests/node/ethernet_client_test.cpp` checks the port against true time: both latencies, `delay_asymmetry_ns`, one-step and two-step servers behind a transparent clock, changes of server,
+reloads, a corrected latency, a link flap and a restart. All held. Reloads that add, reorder and remove ports also kept the lock below two ptp4l. No fuzz target reached the client, so the node's now edits its frames.

@@ -26,3 +26,7 @@ function that moves a file into a section. That removed three copies of the code
 
 Two files stay apart. `.pulses` belongs to the feeder, which is another process. `state.json.clients` must outlast a power cut but not a restore from a backup, changes
 whenever a standard client arrives, and can have megabytes. As a section of the state file, each arrival would rewrite the calibrations, and a full disk would lose those first. Its loss only delays a lock.
+
+## A failed write of a section
+
+It truncates the file, and so discarded the later sections until their next change. A verdict on the second changes rarely, so a restart could miss it. Now the next write of any section writes all of them again.

@@ -116,6 +116,14 @@ TEST_F(PageAppendixTest, FailedWriteOfALaterSectionKeepsTheCheckpoint) {
   EXPECT_EQ(reopen_file(PageSection::kSubscribers), "");
 }
 
+TEST_F(PageAppendixTest, NextWriteRestoresTheSectionsThatAFailedOneDiscarded) {
+  file.value().store_section(PageSection::kSecondVerdict, "unconfirmed");
+  file.value().store_section(PageSection::kCheckpoint, std::string(PageAppendix::kSlotSize, 'x'));
+  file.value().store_section(PageSection::kCheckpoint, "newest");
+  EXPECT_EQ(reopen_file(), "newest");
+  EXPECT_EQ(reopen_file(PageSection::kSecondVerdict), "unconfirmed");
+}
+
 TEST_F(PageAppendixTest, ImportsAndRemovesAFileOfRelease070) {
   const std::filesystem::path released_path = directory / "control.second";
   for (const std::string text : {"1 2 37 0", ""}) {

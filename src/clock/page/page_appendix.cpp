@@ -59,31 +59,39 @@ void PageAppendix::store_section(const FileDescriptor& file, PageSection section
                                  std::string data) {
   const auto index = static_cast<std::size_t>(section);
   sections_[index] = {sections_[index].generation + 1, std::move(data)};
-  write_section(file, index);
+  if (has_failed_write_) return write_all_sections(file);
+  has_failed_write_ = !write_section(file, index);
 }
 
-void PageAppendix::copy_sections(const FileDescriptor& file) const {
+void PageAppendix::copy_sections(const FileDescriptor& file) {
   // The file system may fill before the first checkpoint, or before a suspect makes it longer.
   for (const std::uint64_t generation : {0U, 1U}) {
     const auto index = static_cast<std::size_t>(PageSection::kCheckpoint);
     std::ignore = fallocate(file.get(), FALLOC_FL_KEEP_SIZE, compute_slot_offset(index, generation),
                             kReservedCheckpointSize);
   }
-  for (std::size_t index = 0; index < sections_.size(); ++index) write_section(file, index);
+  write_all_sections(file);
 }
 
-void PageAppendix::write_section(const FileDescriptor& file, std::size_t index) const {
+void PageAppendix::write_all_sections(const FileDescriptor& file) {
+  has_failed_write_ = false;
+  for (std::size_t index = 0; index < sections_.size(); ++index)
+    has_failed_write_ |= !write_section(file, index);
+}
+
+bool PageAppendix::write_section(const FileDescriptor& file, std::size_t index) const {
   const auto& [generation, data] = sections_[index];
-  if (data.empty()) return;
+  if (data.empty()) return true;
   SlotHeader header{generation, data.size(), compute_checksum(generation, data)};
   const std::array<iovec, 2> parts{
       {{&header, sizeof header}, {const_cast<char*>(data.data()), data.size()}}};
   if (data.size() <= kMaxDataSize &&
       pwritev(file.get(), parts.data(), parts.size(), compute_slot_offset(index, generation)) ==
           off_t{sizeof header} + std::ssize(data))
-    return;
+    return true;
   // A start would trust the outdated data of the other slot.
   std::ignore = ftruncate(file.get(), compute_slot_offset(index, 0));
+  return false;
 }
 
 }  // namespace synctree

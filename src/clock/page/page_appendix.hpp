@@ -10,7 +10,8 @@
 
 namespace synctree {
 
-/// In the order of the file. A failed write discards its section and all later ones.
+/// In the order of the file. A failed write discards its section and all later ones from the file,
+/// until the next write.
 enum class PageSection : std::uint8_t { kCheckpoint, kLostTime, kSecondVerdict, kSubscribers };
 
 /// A section's writes alternate between two slots, so a crash during one leaves the previous data.
@@ -24,7 +25,7 @@ class PageAppendix {
   /// Replaces the data of `section`. If it cannot be written, `file` has none afterwards.
   void store_section(const FileDescriptor& file, PageSection section, std::string data);
   /// Writes the present data to a new `file`.
-  void copy_sections(const FileDescriptor& file) const;
+  void copy_sections(const FileDescriptor& file);
   /// Empty if the section has no data.
   [[nodiscard]] const std::string& get_section(PageSection section) const {
     return sections_[static_cast<std::size_t>(section)].data;
@@ -36,9 +37,11 @@ class PageAppendix {
     std::string data;
   };
 
-  void write_section(const FileDescriptor& file, std::size_t index) const;
+  [[nodiscard]] bool write_section(const FileDescriptor& file, std::size_t index) const;
+  void write_all_sections(const FileDescriptor& file);
 
   std::array<Section, static_cast<std::size_t>(PageSection::kSubscribers) + 1> sections_;
+  bool has_failed_write_ = false;
 };
 
 }  // namespace synctree
