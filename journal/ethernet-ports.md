@@ -90,7 +90,7 @@ That mode does not resolve `local-port-number` against `ietf-interfaces`.
 
 | Defect | Cause and fix |
 |---|---|
-| After a failover to another NIC, a port on a bond served that NIC's time with class 6 for up to 16 s | Its PHC was checked every 16 s, and a failover keeps the carrier. A bonded port now compares its PHC with the node's after each read of timestamps |
+| After a failover to another NIC, a port on a bond served that NIC's time with class 6 for up to 16 s: 0.4 s off with the mock | Its PHC was checked every 16 s, and a failover keeps the carrier. A bonded port now compares its PHC with the node's after each read of timestamps |
 | A failover of the node's own bond ended the daemon | The new runtime refused the ports of the previous PHC, as a start does. They now only lose their link |
 | A grandmaster's first Announce messages could still have class 165 | Without a lease, the expiry equals the time of the decision, so an Announce in the same poll passed the comparison |
 | A client in an unsigned network could put a signed relay into holdover, by an objection within an hour of an edit | A node with keys now ignores unsigned objections, as it did reports. That includes a permissive node. The holder of any association's key can still object |
@@ -100,6 +100,7 @@ That mode does not resolve `local-port-number` against `ietf-interfaces`.
 
 These held (`run`, one run each):
 
+- Through pauses of 0.2 to 4 s, an edit and a kill, the announced clockAccuracy covered the page's bound in each of 24,000 samples. The lab's `announced_class` does not judge the accuracy.
 - PHC jumps of 20 ms, -100 ms and 1 s, one during a pause, and a suspend: no Follow_Up had a wrong time.
 - `phc2sys -a -r` 3.1.1 and 4.4 with 12 ports stopped following after the grandmaster's crash, or the node's.
 - A port on a bridge, and on its member, with the address that each receives. A port beside IPv4 and IPv6 unicast on one interface.
