@@ -59,6 +59,23 @@ Relays do not center: their clients take the set, and their third-party clients 
 | 950 ns, three seeds | 0.726 to 0.730; 993 to 1,100 ns | 0.84 to 0.93; 970 to 1,314 ns |
 | None | 1,228 ns | 1; 1,037 ns |
 
+### Moves that gained nothing
+
+`storm` later gave 1,112 ns. A muted radio was 330 ns off after 70 s of holdover. Its first packets gave a lopsided set, so it moved 780 ns at the fast slew, to a bound of 1,536 ns,
+and back 0.25 s later. The move had ignored the estimate's error, and went on until the best bound was 1,800 ns. Each change is on top of the one above it.
+
+| Worst error in ns; `transmit_ratio` | `storm`, seeds 1 to 3 | `jamming-cut-and-queue` | `test-case-12`, seeds 1 to 4 | Seven hops with 81 ns and 160 ppm of slack |
+|---|---|---|---|---|
+| No centering, seed 1 | | 104; 0.892 | 181; 0.743 | 131; 0.467 |
+| Before, seed 1 | 1,112; 0.729 | 817; 0.998 | 606; 1 | 166; 0.494 |
+| The move ends at a bound of 1,530 ns | 952; 0.727 | 817; 0.997 | 990; 0.989 | 160; 0.494 |
+| It leaves 4 σ of the estimate within 1,100 ns, chosen | 703; 0.727 | The same | 990; 0.982 | The same |
+| 5 σ | 522; 0.727 | | 990; 0.976 | |
+
+Starting at 1,470 ns in place of 1,440 gave 148 ns on the seven hops, but 1,156 ns on `test-case-12`. The 1,100 ns are thus an aim, and only the bound is a promise.
+
+A site node no longer centers: in a one-way queue, its vendor radios were 846 ns off in place of 33, with the same `vendor_usable_ratio`.
+
 ### The rate
 
 A radio whose rate interval is lopsided slews toward its middle, for up to 250 ns, if that brings the frequency bound within 92 ppb. It starts again only within 100 ns

@@ -23,6 +23,8 @@ class Steering {
   [[nodiscard]] TimeEstimate update_estimate(const TimeSet& set,
                                              const std::optional<SourceEstimate>& offered,
                                              double phase_budget_ns = HUGE_VAL);
+  /// Returns the standard deviation of the time of the last estimate.
+  [[nodiscard]] double get_sigma_ns() const { return deviations_.time_ns; }
 
  private:
   /// Returns `source`, with deviations that include the part of its radius that the last followed

@@ -332,8 +332,10 @@ void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
   state.target.may_center = config_.role == Role::kRadio &&
                             !config_.has_ethernet_port(EthernetRole::kServer) &&
                             result.served.time == result.own_set;
-  if (state.target.may_center)
-    state.target.time->estimate = center_for_transmission(result.own_set, state.status.estimate);
+  if (state.target.may_center) {
+    state.target.time->estimate =
+        center_for_transmission(result.own_set, state.status.estimate, steering_.get_sigma_ns());
+  }
 }
 
 void ParentFollower::describe_route(Instant now, const Candidate& active, bool has_locked,

@@ -6,10 +6,10 @@ namespace synctree {
 namespace {
 
 /// Returns how far the clock's target moves from an estimate whose error lies in `error_ns`.
-double compute_move_ns(Interval error_ns) {
+double compute_move_ns(Interval error_ns, double sigma_ns = 10) {
   const TimeSet set{OscillatorTime{}, ReferenceTime{1s}, error_ns, {}, {}};
   const TimeEstimate estimate{set.get_anchor(), set.get_origin(), 0};
-  return to_nanoseconds(center_for_transmission(set, estimate).time - estimate.time);
+  return to_nanoseconds(center_for_transmission(set, estimate, sigma_ns).time - estimate.time);
 }
 
 TEST(TransmitCentering, KeepsAnEstimateThatLetsTheRadioTransmit) {
@@ -24,9 +24,16 @@ TEST(TransmitCentering, MovesOnlyAsFarAsTransmissionNeeds) {
   EXPECT_EQ(compute_move_ns({-300, 2300}), 800);
 }
 
+TEST(TransmitCentering, LeavesRoomForTheErrorOfAnUncertainEstimate) {
+  EXPECT_EQ(compute_move_ns({-300, 2000}, 150), 500);
+  EXPECT_EQ(compute_move_ns({-300, 2300}, 150), 0);
+  EXPECT_EQ(compute_move_ns({-300, 2000}, HUGE_VAL), 0);
+}
+
 TEST(TransmitCentering, ReturnsToTheEstimateWhenNoTimeLetsTheRadioTransmit) {
-  EXPECT_EQ(compute_move_ns({-300, 2450}), 400);
-  EXPECT_EQ(compute_move_ns({-300, 2600}), 0);
+  EXPECT_EQ(compute_move_ns({-300, 2315}), 400);
+  EXPECT_EQ(compute_move_ns({-300, 2330}), 0);
+  EXPECT_EQ(compute_move_ns({-1400, 1700}), 0);
   EXPECT_EQ(compute_move_ns({-300, 2e6}), 0);
 }
 
