@@ -146,6 +146,17 @@ TEST(LinkItem, ReplacesTheStatus) {
   EXPECT_FALSE(decoded.status);
 }
 
+TEST(LinkItem, MayEndBeforeTheAwaitedRelay) {
+  constexpr std::size_t kTlvLengthOffset = 47;
+  constexpr std::uint8_t kAwaitedRelaySize = layout::kLinkSize - layout::kLinkFieldsSize;
+  const LinkStatus link = make_status().get_link_status();
+  Bytes bytes = encode_bytes({.link = link});
+  bytes.resize(bytes.size() - kAwaitedRelaySize);
+  bytes.at(kTlvLengthOffset) -= kAwaitedRelaySize;
+  layout::set_message_length(bytes);
+  EXPECT_EQ(decode_bytes(bytes).value().link, link);
+}
+
 TEST(LinkItem, IsMalformedBesideAStatus) {
   constexpr std::size_t kSyncSize = 44;
   Bytes bytes = encode_bytes({.status = make_status()});
