@@ -34,10 +34,14 @@ bool FirstLockGate::update_readiness(MonotonicTime now, const CandidateList& can
   // The wait for the other votes runs beside the first source's frequency check.
   if (has_ready_source || std::ranges::count(candidates, now, &Candidate::get_narrow_vote_time) > 0)
     wait_start_ = std::min(wait_start_, now);
+  record_comparisons(now, candidates);
   if (!has_ready_source) return false;
-  // A vote that a queue has widened again was compared with the others while it was narrow.
-  const auto narrow_count = std::ranges::count_if(candidates, [&](const Candidate* candidate) {
-    return (candidate->*is_ready)() || candidate->get_narrow_vote_time() >= wait_start_;
+  // A vote that a queue has widened again supports only the sources that were narrow beside it.
+  const auto narrow_count = std::ranges::count_if(candidates, [&](const Candidate* voter) {
+    return std::ranges::any_of(candidates, [&](const Candidate* source) {
+      return (source->*is_ready)() &&
+             ((voter->*is_ready)() || comparisons_.contains({voter, source}));
+    });
   });
   const auto voting_count = std::ranges::count_if(candidates, is_voting);
   // A parent that waits for this node cannot vote before this node has locked.
@@ -46,6 +50,22 @@ bool FirstLockGate::update_readiness(MonotonicTime now, const CandidateList& can
   });
   return (2 * narrow_count > voting_count && 2 * narrow_count >= voting_count + pending_count) ||
          now >= wait_start_ + kHorizon;
+}
+
+void FirstLockGate::record_comparisons(MonotonicTime now, const CandidateList& candidates) {
+  const auto has_vote = [&](const Candidate* source) {
+    return std::ranges::count(candidates, source) > 0 &&
+           source->get_narrow_vote_time() >= wait_start_;
+  };
+  std::erase_if(comparisons_,
+                [&](const auto& pair) { return !has_vote(pair.first) || !has_vote(pair.second); });
+  for (const Candidate* voter : candidates) {
+    for (const Candidate* source : candidates) {
+      if (voter != source && voter->get_narrow_vote_time() == now &&
+          source->get_narrow_vote_time() == now)
+        comparisons_.emplace(voter, source);
+    }
+  }
 }
 
 AwaitedRelay find_awaited_relay(MonotonicTime now, const CandidateList& candidates,

@@ -1,6 +1,9 @@
 // Delays a first lock, which no slew can undo, while other sources may still outvote it.
 #pragma once
 
+#include <set>
+#include <utility>
+
 #include "selection/candidate.hpp"
 
 namespace synctree {
@@ -15,11 +18,15 @@ class FirstLockGate {
   [[nodiscard]] bool update_readiness(MonotonicTime now, const CandidateList& candidates,
                                       bool (Candidate::*is_ready)()
                                           const = &Candidate::is_within_budget);
-  void reset() { wait_start_ = MonotonicTime::max(); }
+  void reset() { *this = FirstLockGate{identity_}; }
 
  private:
+  void record_comparisons(MonotonicTime now, const CandidateList& candidates);
+
   ClockIdentity identity_;
   MonotonicTime wait_start_ = MonotonicTime::max();
+  /// The ordered pairs of sources that were narrow at one instant, and still have their votes.
+  std::set<std::pair<const Candidate*, const Candidate*>> comparisons_;
 };
 
 /// Returns what the relay with `identity` reports in its link-only replies.

@@ -2,6 +2,8 @@
 
 from itertools import groupby
 
+import pytest
+
 from lab_commands import read_trace, run_lab, simulate_scenario
 
 
@@ -11,12 +13,22 @@ def test_radio_does_not_oscillate_at_a_marginal_parent(tmp_path):
     assert report["locked_ratio"] == 1
 
 
-def test_radio_does_not_oscillate_between_parents_at_the_budget(tmp_path):
+@pytest.mark.parametrize("budget_ns", [1370, 1395, 1420])
+def test_radio_does_not_oscillate_between_parents_at_the_budget(budget_ns, tmp_path):
     scenario = "selection/both-at-the-budget.toml"
-    # The bound is mostly over the budget, so the run misses `relock`.
-    report = simulate_scenario(scenario, tmp_path, expected_status=None)
+    option = f"--set=phase_budget_ns={budget_ns}"
+    # The bound is often over the budget, so the run can miss `relock`.
+    report = simulate_scenario(scenario, tmp_path, option, expected_status=None)
     assert report["max_parent_changes"] <= 5
     assert report["violations"]["bound"] == 0
+
+
+def test_first_lock_counts_no_vote_that_was_wide_beside_the_wrong_source(tmp_path):
+    # The checker excuses the first 10 s of the phase step, so the trace decides.
+    scenario = "selection/votes-narrow-in-turn.toml"
+    report = simulate_scenario(scenario, tmp_path, "--trace", "radio-*")
+    assert report["final_unlocked_count"] == 0
+    assert max(abs(row.error_ns) for row in read_trace(tmp_path) if row.state == "locked") < 5000
 
 
 def test_real_relay_takes_a_narrower_path_and_returns_after_its_failure(tmp_path):
