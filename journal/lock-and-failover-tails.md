@@ -131,3 +131,44 @@ for 100 ppb. A steered one needs about that after its steps, and a level cannot 
 | `late-step-detection-in-burst`, failing seeds of 6 | 4 | 1. The chain test with the same step, seed 5059, now shows that bug |
 | chain-9, seed 1134, bursts until 715 s | Unlocked for 19 s | 32 s, an expected failure. Other seeds were not compared |
 | `surveys-behind-loaded-switches`, `relock`, 4 seeds | 2 to 5 | 3 to 8. With seed 1, the third relay is locked for 320 s instead of 1 s, so it has more locks to lose |
+
+## Independent tests
+
+| Test | Result |
+|---|---|
+| 600 rings and meshes of 3 to 9 relays, each with six grandmaster faults and up to six pauses, crashes or partitions within 2.5 s of each | No violation |
+| Two of them on real daemons (`run`), half of the nodes on 0.7.0 or 3cbc77d7 | No loop, and no false chain or bound. The relays of 3cbc77d7 count as `early_service`, only because the checker allows one size of link item |
+| 150 rings and meshes with one of three grandmasters wrong from boot | Some node locks wrongly in 53 before and 52 after. Few of their relays hear a majority. The mean `locked_ratio` fell from 0.88 to 0.82, which was not traced |
+| A radio on three grandmasters in bursts, one wrong, 796 starts | No wrong lock |
+| The link item's 10 bytes, by reading | An identity, a hop count and a zero. No time |
+| The Spin models, by reading | The loop model allows any choice among permitted parents, so it covers the ring's reversal. The lease model has no grandmaster identity, as before |
+
+Three defects:
+
+| Defect | Fix | Test |
+|---|---|---|
+| A vote stayed counted for a source that had been wide beside it, so the two were never compared. 8 of 192 radios locked 20 µs off, and none before | A vote counts only for a source that was narrow at the same instant. The mean first lock in bursts takes 5.27 s instead of 5.24 s, and took 6.11 s before | `selection/votes-narrow-in-turn` |
+| A restored page's survey replaced the state file's newer one: a lock 10 µs off, with a bound of 2.7 µs. The page's file holds both the page and the checkpoint, so their ages agree | Beside a state file, the page can only lower a floor. Without one, a restored page is like a snapshot | `broken-limits/restored-page-has-longer-route` |
+| A link item of 66 bytes was malformed | The awaited relay is optional | `LinkItem.MayEndBeforeTheAwaitedRelay` |
+
+The ceilings again, after the adaptive rates:
+
+| Scenario | Before | After | Consequence |
+|---|---|---|---|
+| `own-step-beyond-offset-limit`, mean `relock`, 48 seeds | 1.21 | 1.27 | The median of 35 seeds must meet the old ceiling of 1 |
+| `small-own-ramp-ends-during-pause`, 60 seeds: median `frequency`; seeds over 8; seeds with `bound` | 5; 3; 5 | 5; 2; 6 | The median of 13 seeds must not exceed 5 |
+| `surveys-behind-loaded-switches`, 12 seeds: mean `relock`; `availability`; `locked_ratio` | 3.7; 1.2; 0 | 5.0; 0.7; 0.28 | None. A node that never locks cannot miss a re-lock |
+| `own-step-lowers-floor`, 24 seeds: mean `relock`; `transmit_ratio` | 0.42; 0.66 | 0.63; 0.62 | Not traced |
+| `late-step-detection-in-burst`, seeds of 12 with `frequency`; with `relock` | 7; 1 | 1; 6 | The step is detected sooner, but more often with a second dispute. That is `disputes-in-series`, and open |
+| chain-9, seeds 1134 and 5059 | Pass | Pass | No longer expected failures |
+
+The short hold-down at the budget, by itself, on 8 seeds of `both-at-the-budget`:
+
+| Budget in ns | 1,340 | 1,370 | 1,395 | 1,420 |
+|---|---|---|---|---|
+| Parent changes: without; with | 5; 0.3 | 16; 0.6 | 17; 0.1 | 13; 0.6 |
+| `transmit_ratio`: without; with | 0.16; 0.07 | 0.82; 0.76 | 0.94; 0.98 | 0.98; 0.99 |
+| The same, with it only after the first lock | 0.13 | 0.82 | 0.97 | 0.97 |
+
+A radio in holdover transmits too, so the hold-down costs transmission mainly by a later first lock, and only where the bound is nearly always over the budget.
+No variant wins at every budget, so it stays. Raised rates had moved the bound away from the test's one budget, so the test now has three.

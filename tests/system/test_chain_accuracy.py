@@ -43,13 +43,8 @@ def test_no_hop_amplifies_a_wobble(link, period_s):
     "seed", [77, 178, 391, 787, 825, 1134, 1322, 1465, 2784, 100737, 101670, 720124]
 )
 def test_young_chain_keeps_its_lock(seed, tmp_path):
-    options = ["--seed", seed, "--duration-s", 1900]
-    report = simulate_scenario(CHAIN_SCENARIO, tmp_path, *options, expected_status=None)
+    report = simulate_scenario(CHAIN_SCENARIO, tmp_path, "--seed", seed, "--duration-s", 1900)
     assert report["all_locked_s"] < report["warmup_s"]
-    violations = {key: count for key, count in report["violations"].items() if count}
-    if (seed, violations) == (1134, {"relock": 1}):
-        pytest.xfail("overlapping bursts keep the radio over the budget for 32 s")
-    assert not violations
 
 
 @on_both_link_kinds
@@ -99,9 +94,7 @@ def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
     options = ["--seed", seed, "--trace", "r*"]
     report = simulate_scenario(scenario_path, tmp_path, *options, expected_status=None)
     violated_promises = {key for key, count in report["violations"].items() if count}
-    # Seed 5059 has the step of known-failures/late-step-detection-in-burst.toml.
-    open_bugs = {"frequency"} if seed == 5059 else set()
-    assert violated_promises <= {"relock", "traceability"} | open_bugs
+    assert violated_promises <= {"relock", "traceability"}
     for row in read_trace(tmp_path):
         if row.bound_ns is not None and abs(row.error_ns) > row.bound_ns:
             elapsed_s = row.time_s - event["at_s"]
@@ -114,8 +107,6 @@ def test_bound_covers_a_step_that_bursts_hide(seed, event, tmp_path):
         and entry["last_violation_s"] > (entry["infeasible_s"] or 0) + 10
     ]
     assert late_verdicts == []
-    if violated_promises & open_bugs:
-        pytest.xfail("a burst hides the frequency step for over 10 s")
 
 
 # A measured round trip includes the kernel's least delay of 240 ns each way.

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import statistics
 
 import pytest
 
@@ -72,6 +73,22 @@ def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     assert collect_broken_limit_keys(report) == BROKEN_LIMITS_BY_KNOWN_FAILURE.get(path.stem, set())
     assert report["violations"][promise] > 0
     assert select_violations_over_ceilings(path, report["violations"]) == {}
+
+
+@pytest.mark.parametrize(
+    "name, promise, max_median, seed_count",
+    [
+        ("broken-limits/own-step-beyond-offset-limit", "relock", 1, 35),
+        ("known-failures/small-own-ramp-ends-during-pause", "frequency", 5, 13),
+    ],
+)
+def test_median_violation_count_over_seeds(name, promise, max_median, seed_count, tmp_path):
+    """A scenario's ceiling covers its worst packet timing, so it would hide a typical increase."""
+    reports = [
+        simulate_scenario(f"{name}.toml", tmp_path, f"--seed={100 + index}", expected_status=None)
+        for index in range(seed_count)
+    ]
+    assert statistics.median(report["violations"][promise] for report in reports) <= max_median
 
 
 @pytest.mark.parametrize(
