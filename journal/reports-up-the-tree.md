@@ -57,8 +57,10 @@ Two other benchmarks used the rest of the 32 cores.
 | `commission` of 608,000 links: tmpfs; ext4 | | 64 s; 147 s | 60; 15 s |
 | `plan` after one new row, commissioned, on tmpfs; after one moved radio | 13 to 16 s | 7.5 s; 11.5 s | 10; 2 s |
 
-After these figures, `commission` got the processes for the surveys, one `syncfs` instead of 300,000 calls of `fsync`, and parallel renames. Their gain is
-not measured on an idle host. At a load average of 90 to 130 on 32 cores, with capped surveys, `commission` took 117 s on tmpfs and the alert 25 s.
+After these figures, `commission` got the processes for the surveys, one `syncfs` instead of 300,000 calls of `fsync`, and parallel renames. On an idle host,
+once each, it then took 37 s on tmpfs and 111 s on ext4, with 424,000 series. That ext4 has no journal and is mounted with `discard`. On a busy host with those options, a rename that replaces
+a synced file took 1.7 ms, and one to a new name 0.017 ms. So the must is missed there, probably by one synchronous discard for each file; ext4 without that option is not measured.
+At a load average of 90 to 130 on 32 cores, with capped surveys, `commission` took 117 s on tmpfs and the alert 25 s.
 
 An alert waits for the next refresh of `serve` and its duration, for a scrape of `serve`, and for the 5 s of its rule. A hung relay adds two timeouts of 1.5 s.
 
@@ -76,3 +78,29 @@ At 30,000 radios, under the profiler, in one process:
 
 The goal of 15 s needs a commissioning that does not rewrite 300,000 files. A later `plan` keeps the premises packed and skips the
 destruction of its objects; its 2 s still need the inventory and the state in a database.
+
+## Independent test
+
+| Defect | Fix |
+|---|---|
+| In a ring, `out_of_phase` named a relay below the fault: the search for the cause climbed to the neighbor that follows a suspect, and stopped at relays that had only inherited the error | A dispute with the active parent ranks second, followers are no causes, and the incident moves up while a relay agrees with its parent, but not to one whose bound excludes the error |
+| From a server's counts, `--prometheus-only` and `--age-s` showed a radio that never ran as locked, if an unplanned client made up the number | `synctree_radio_address_checksum` |
+| `apply` reloaded a node for its first Ethernet port, which the daemon refuses | The first port's `role` is in the restart digest |
+| The planned digest lacked the key associations other than 0 | The fleet tool computes them |
+| A client port from `[settings]` stayed pending for good, and its source's address could not be parsed | `plan` refuses it, and the readers take it as a link outside the plan |
+| No alert covered a radio's Ethernet port, since Prometheus does not scrape radios | The reported alarm `ethernet_port_failing` |
+
+The rings were a model, not daemons: three rings of six relays, with 300 draws of asymmetric fibres of 2 to 3.8 µs. With one fault, the right relay was named in 89 draws
+before and in 300 after. With equal bounds on all servers it was 108 and 219; the others are reported as undecided. [Several faults](bugs/several-phase-faults.md) remain open.
+
+These held, on real daemons unless stated:
+
+- A mixed tree with a relay and radios of 0.7.0, and a relay with three workers. Killed and paused radios were `down` within 13 s, and at once without a report.
+- Reports through the BPF path, and from a radio at 1 Hz with four parents: complete in each of 60 reads, and at most 2.9 s old.
+- Every change of `./run bench fleet operate`, with 12 radios read from the reports as above 2,000 nodes: no false status and no lost lock.
+- No `out_of_phase` in 50 snapshots under cross traffic, nor in 67 with pinned one-way queues of 1 to 9 µs that last 10 to 60 s.
+- Without daemons: a plan directory and a running Prometheus of 0.7.0 under the new `serve`, `status` and `plan`; and a kill of the parent, one worker or all of them during the
+  renames of 30,000 files, after which the next command completed the new plan.
+
+With mocks, 700 of 1,000 relays and 4,271 of 8,000 radios hung. No hung node was shown as locked. A refresh took 9 s and then 6 s, and each found 512 more radios
+`down`; the others stayed `unmonitored` meanwhile. A relay that is really overloaded was not run.

@@ -73,3 +73,9 @@ def test_incident_names_the_relay_at_which_the_error_enters(analyzer, index):
 def test_faults_in_two_rings_are_not_attributed_to_the_core(analyzer, north_index, south_index):
     shifts_ns = {f"north-{north_index}": 3800, f"south-{south_index}": 2500}
     assert find_faults(analyzer, shifts_ns).keys() == shifts_ns.keys()
+
+
+@pytest.mark.xfail(strict=True, reason="see journal/bugs/several-phase-faults.md")
+def test_each_fault_in_one_ring_is_named(analyzer):
+    shifts_ns = {"north-1": 3800, "north-5": -2500}
+    assert find_faults(analyzer, shifts_ns).keys() == shifts_ns.keys()
