@@ -138,7 +138,7 @@ for 100 ppb. A steered one needs about that after its steps, and a level cannot 
 |---|---|
 | 600 rings and meshes of 3 to 9 relays, each with six grandmaster faults and up to six pauses, crashes or partitions within 2.5 s of each | No violation |
 | Two of them on real daemons (`run`), half of the nodes on 0.7.0 or 3cbc77d7 | No loop, and no false chain or bound. The relays of 3cbc77d7 count as `early_service`, only because the checker allows one size of link item |
-| 150 rings and meshes with one of three grandmasters wrong from boot | Some node locks wrongly in 53 before and 52 after. Few of their relays hear a majority. The mean `locked_ratio` fell from 0.88 to 0.82, which was not traced |
+| 150 rings and meshes with one of three grandmasters wrong from boot | Some node locks wrongly in 53 before and 52 after. Few of their relays hear a majority. On 400 more, after the fixes below, 138 and 143, and the mean `locked_ratio` is 0.85 and 0.80. Of three that lost it, two had [an objection](bugs/objection-from-wrong-grandmaster.md). In the third, the lowest awaited relay had the wrong grandmaster |
 | A radio on three grandmasters in bursts, one wrong, 796 starts | No wrong lock |
 | The link item's 10 bytes, by reading | An identity, a hop count and a zero. No time |
 | The Spin models, by reading | The loop model allows any choice among permitted parents, so it covers the ring's reversal. The lease model has no grandmaster identity, as before |

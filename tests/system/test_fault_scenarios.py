@@ -109,6 +109,16 @@ def test_open_bug_shows_only_with_few_packet_timings(name, ceilings, seed_count,
         pytest.xfail(f"{failure_count} of {seed_count} seeds violate {', '.join(ceilings)}")
 
 
+@pytest.mark.parametrize("seed", [3, 4, 5])
+def test_objection_from_a_wrong_grandmaster_keeps_radios_transmitting(seed, tmp_path):
+    scenario = "timing-dependent/objection-from-wrong-grandmaster.toml"
+    report = simulate_scenario(scenario, tmp_path, "--seed", seed, expected_status=None)
+    violated_promises = {key for key, count in report["violations"].items() if count}
+    assert violated_promises <= {"availability", "relock"}
+    if report["transmit_ratio"] < 1:
+        pytest.xfail("the correct relay holds over while a starting relay objects")
+
+
 @pytest.mark.parametrize("short_exchange", ["true", "false"])
 def test_every_radio_locks_when_the_frame_equals_the_request_period(short_exchange, tmp_path):
     option = f"--set=short_exchange={short_exchange}"
