@@ -14,8 +14,8 @@ constexpr double kMaxRelayRateShare = 2;
 constexpr double kRelaySurveyRateHz = 128;
 /// A bound needs more packets while its ratio to a limit is in this range.
 constexpr Interval kNeedRatios{0.67, 2.5};
-/// From the end of a need until the last window with a raised rate has closed.
-constexpr Duration kRateReturnTimeout = 120s;
+/// From the end of a need's last second until the last window with a raised rate has closed.
+constexpr Duration kRateReturnTimeout = 119s;
 
 template <typename Value, std::size_t Size>
 void push_front(std::array<Value, Size>& values, Value value) {
@@ -96,7 +96,7 @@ void ExchangeMonitor::observe_bounds(ScenarioTime time, const ClockReading& read
       kNeedRatios.contains(reading.frequency_bound_ppb / kTransmitFrequencyBoundPpb);
   const ScenarioTime second = std::chrono::floor<std::chrono::seconds>(time);
   if (has_need && std::exchange(need_second_, second) != second)
-    need_spans_ += Span(second, second + kRateReturnTimeout);
+    need_spans_ += Span(second, second + 1s);
 }
 
 void ExchangeMonitor::record_total_share(const Extremum& share, double raised_share) {
@@ -117,6 +117,9 @@ std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistor
                                                              const SpanSet& need_spans) const {
   std::optional<Extremum> maximum = max_share_;
   const bool is_radio = scenario_->nodes[node_].role == Role::kRadio;
+  SpanSet raised_spans;
+  for (const Span& need : need_spans)
+    raised_spans += Span(need.lower(), need.upper() + kRateReturnTimeout);
   for (auto [span, share, unraised_share] : peaks_) {
     SpanSet surveys;
     double survey_rate_hz = 0;
@@ -132,7 +135,7 @@ std::optional<Extremum> ExchangeMonitor::find_max_rate_share(const NetworkHistor
         survey_rate_hz += is_radio ? kSurveyRateHz : kRelaySurveyRateHz;
       surveys += link_surveys;
     }
-    if (contains(need_spans, span)) share.value = unraised_share;
+    if (contains(raised_spans, span)) share.value = unraised_share;
     if (contains(surveys, span)) share.value -= survey_rate_hz / scenario_->get_rate_hz(node_);
     update_maximum(maximum, share);
   }

@@ -37,8 +37,8 @@ class ExchangeMonitor {
   /// The lowest rate with an unchanged, reachable parent in any 5 s, over the configured rate.
   [[nodiscard]] const std::optional<Extremum>& get_min_rate_share() const { return min_share_; }
   /// The highest rate with all candidates together in any 10 s of lock, over the configured rate.
-  /// Up to the highest survey rate for each link that needs a survey is left out, and within
-  /// `need_spans` so is the active parent's rate above the configured one.
+  /// Up to the highest survey rate for each link that needs a survey is left out, and for 120 s
+  /// from each of `need_spans` so is the active parent's rate above the configured one.
   [[nodiscard]] std::optional<Extremum> find_max_rate_share(const NetworkHistory& history,
                                                             const SpanSet& need_spans) const;
   /// Empty in a scenario without a `reconfigure` event.

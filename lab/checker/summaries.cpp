@@ -138,6 +138,33 @@ ScenarioTime find_settled_time(const NetworkHistory& history, const ScenarioEven
   return settled;
 }
 
+/// Returns, for each node, the times at which it or a node that follows it has a need. A node that
+/// publishes no parent counts for each of its candidates.
+std::vector<SpanSet> list_subtree_needs(const NetworkHistory& history,
+                                        const std::vector<NodeMonitor>& monitors) {
+  std::vector<SpanSet> need_spans(monitors.size());
+  std::vector<std::pair<NodeIndex, Span>> pending;
+  for (const NodeMonitor& monitor : monitors) {
+    for (const Span& span : monitor.exchanges.get_need_spans())
+      pending.emplace_back(monitor.node, span);
+  }
+  while (!pending.empty()) {
+    const auto [node, span] = pending.back();
+    pending.pop_back();
+    if (contains(need_spans[node], span)) continue;
+    need_spans[node] += span;
+    const std::vector<ParentLink>& candidates = history.get_scenario().nodes[node].parents;
+    history.get_node(node).status_log->visit_segments(
+        {span.lower(), span.upper()}, [&](const StatusSegment& segment, TimeSpan overlap) {
+          for (const ParentLink& candidate : candidates) {
+            if (segment.status.parent == candidate.node || segment.status.parent == kNoNode)
+              pending.emplace_back(candidate.node, Span(overlap.start, overlap.end));
+          }
+        });
+  }
+  return need_spans;
+}
+
 }  // namespace
 
 Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMonitor>& monitors,
@@ -145,8 +172,7 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
   const Scenario& scenario = history.get_scenario();
   Metrics metrics;
   std::uint64_t sent_packet_count = 0;
-  SpanSet need_spans;
-  for (const NodeMonitor& monitor : monitors) need_spans += monitor.exchanges.get_need_spans();
+  const std::vector<SpanSet> need_spans = list_subtree_needs(history, monitors);
   for (NodeIndex node = 0; node < monitors.size(); ++node) {
     const NodeMonitor& monitor = monitors[node];
     sent_packet_count += monitor.sent_packet_count;
@@ -155,7 +181,7 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
     update_maximum(metrics.max_parent_changes, parent_changes);
     if (scenario.nodes[node].role == Role::kRelay) {
       update_maximum(metrics.max_relay_rate_share,
-                     monitor.exchanges.find_max_rate_share(history, need_spans));
+                     monitor.exchanges.find_max_rate_share(history, need_spans[node]));
     }
     update_minimum(metrics.min_bound_slack_ns, monitor.clock.get_min_bound_slack_ns());
     if (scenario.nodes[node].role == Role::kGrandmaster) continue;
@@ -171,8 +197,8 @@ Metrics compute_metrics(const NetworkHistory& history, const std::vector<NodeMon
                    monitor.errors.get_wander().get_max_abs_error_ns());
     update_maximum(metrics.max_frequency_error_ppb, totals.max_frequency_error_ppb);
     update_maximum(metrics.max_radio_parent_changes, parent_changes);
-    update_maximum(metrics.max_radio_rate_share, monitor.exchanges.find_max_rate_share(
-                                                     history, monitor.exchanges.get_need_spans()));
+    update_maximum(metrics.max_radio_rate_share,
+                   monitor.exchanges.find_max_rate_share(history, need_spans[node]));
     update_minimum(metrics.min_rate_share, monitor.exchanges.get_min_rate_share());
   }
   compute_means(scenario, monitors, metrics);

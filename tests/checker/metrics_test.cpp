@@ -33,6 +33,20 @@ TEST(Metrics, RateShareOmitsOnlyAnActiveRateThatWasRaisedForNeed) {
   EXPECT_NEAR(measure_share(kRelayA, 140s), 4, 0.01);
 }
 
+TEST(Metrics, RelayRateShareOmitsOnlyARateThatWasRaisedForItsSubtree) {
+  const auto measure_share = [](NodeIndex node_in_need, NodeIndex raised_relay) {
+    return measure_script([=](ScriptedRead& read) {
+             if (read.matches(node_in_need, 30s, 40s)) read.frequency_bound_ppb = 90;
+             if (read.matches(raised_relay, 45s, 140s)) read.exchange_count = 8;
+           })["max_relay_rate_share"]
+        .get<double>();
+  };
+  EXPECT_LE(measure_share(kRelayA, kRelayA), 2);
+  EXPECT_LE(measure_share(kRadio, kRelayA), 2);
+  EXPECT_NEAR(measure_share(kRadio, kRelayB), 5, 0.02);
+  EXPECT_NEAR(measure_share(kRelayB, kRelayA), 5, 0.02);
+}
+
 TEST(Metrics, CoverOnlyRadiosAfterTheWarmup) {
   Json report = measure_script([](ScriptedRead& read) {
     if (read.matches(kRadio, 0s, 5s)) read.state = ClockState::kFreeRunning;
