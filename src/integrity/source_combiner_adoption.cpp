@@ -100,7 +100,7 @@ bool SourceCombiner::has_agreed_for_horizon(MonotonicTime now) const {
   const auto was_cleared = [](const SourceBound* source) {
     return source->clear_time_ > source->set_start_;
   };
-  return agreed_set_ && history_ && std::ranges::any_of(sources_, was_cleared) &&
+  return agreement_start_ <= now && history_ && std::ranges::any_of(sources_, was_cleared) &&
          std::ranges::all_of(sources_, [&](const SourceBound* source) {
            return !source->is_current() || (source->set_start_ <= now - kHorizon &&
                                             source->break_time_ > history_->get_checkpoint().time);
