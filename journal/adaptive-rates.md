@@ -73,6 +73,31 @@ The shifted rate would outlast a stopped daemon, and the slew does not. The marg
 ## What it costs, and what it does not fix
 
 - Narrower sets dispute a silent 39 ppb step at three points in turn. In commissioned chain-9 the lock then took 32 to 46 s in four of six seeds, against 16 to 27 s
-  (`known-failures/disputes-in-series.toml`). The false frequency bounds fell from four seeds to two.
+  ([since fixed](bugs/late-miss-repeats-horizon.md)). The false frequency bounds fell from four seeds to two.
 - Bursts of two minutes: usable 0.64 to 0.67 on one seed. A burst of up to 2 ms leaves one packet in 2,000 within 1 µs of the floor.
 - Depth 16 on fibre: the median bound falls from 1,672 to 1,629 ns. The declared limits alone exceed 1.5 µs.
+
+## Independent tests
+
+`run`, 200 s with 8 µs of jitter on each link, and quiet links from 100 s. Every promise held.
+
+| Servers | Rates |
+|---|---|
+| 0.7.0, with a crash | Clients reach 128 Hz, and radios are back at 16 Hz within 85 s of the load's end. The old relay keeps its own rate |
+| Three workers, with a crash | The same, and the need of a worker's client raises the relay's rate |
+| ptp4l | Radios rise and return. The relay stays at 128 Hz while its radio has a need. The probable cause is a third party's wider oscillator limits, which keep the gain above the 4 ns that hold a rate |
+| `nic = "ice"`, 60 radios, 40 with a need | The radios get 1.11 times their rate, and none falls below 0.98 |
+
+`simulate`:
+
+| Case | Result |
+|---|---|
+| carrier, `radio_scale=0.1`, once locked | 172,525 packets a second, against 171,642 before the rates: 0.5% more |
+| A partition, or a grandmaster in a holdover that is not healthy | No rate rises. After the partition, one relay is at 128 Hz for a minute |
+| A healthy holdover in which all bounds grow to 3.7 µs | The radios' mean rate doubles from 1.5 µs on, although no rate brings such a bound back. It returns after the outage |
+
+A G.8275.1 client port ignores the requested rate, by its code. No test has queues that are correlated between packets 8 ms apart, under a radio's survey.
+
+The lab first left a relay's raised rate out of `max_relay_rate_share` whenever any node had a need, which in a large network is always.
+It now needs one of that relay or of a node that followed it. `own-step-lowers-floor` misses `relock` at most once on eleven seeds, so its ceiling is 1 again.
+`bound-near-budget` needed another seed because it fails on 1 of 10 seeds, against 10 of 10 at fixed rates.

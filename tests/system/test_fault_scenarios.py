@@ -148,7 +148,7 @@ def test_cold_front_stays_locked_with_a_bound_near_the_tdd_budget(tmp_path):
     assert report["broken_limits"] == []
     assert report["locked_ratio"] == 1
     assert report["usable_ratio"] >= 0.99
-    assert report["transmit_ratio"] >= 0.7
+    assert report["transmit_ratio"] >= 0.85
     script = SOURCE_DIRECTORY / "bench/accuracy/bound_terms.py"
     table = run_command(script, SCENARIO_DIRECTORY / "cold-front.toml", tmp_path / "trace.csv")
     assert "| 8 | radio | 40 | 240 | 336 | 200 |" in table.stdout
