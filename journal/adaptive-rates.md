@@ -73,7 +73,7 @@ The shifted rate would outlast a stopped daemon, and the slew does not. The marg
 ## What it costs, and what it does not fix
 
 - Narrower sets dispute a silent 39 ppb step at three points in turn. In commissioned chain-9 the lock then took 32 to 46 s in four of six seeds, against 16 to 27 s
-  ([since fixed](bugs/late-miss-repeats-horizon.md)). The false frequency bounds fell from four seeds to two.
+  ([since mostly fixed](bugs/late-miss-repeats-horizon.md)). The false frequency bounds fell from four seeds to two.
 - Bursts of two minutes: usable 0.64 to 0.67 on one seed. A burst of up to 2 ms leaves one packet in 2,000 within 1 µs of the floor.
 - Depth 16 on fibre: the median bound falls from 1,672 to 1,629 ns. The declared limits alone exceed 1.5 µs.
 

@@ -18,3 +18,6 @@ at once is adopted at the same time, a horizon after its start, and a single rel
 
 In commissioned chain-9, seeds 101 to 106, the lock takes 16 to 21 s, against 16 to 35 s. 500 schedules of
 `sweep --broken-limits --no-operations --seed 70707` report the same violations as before. The test is `regressions/late-miss-below-one-relay`.
+
+**Open.** Of seeds 1 to 4 and 100 to 111, two still take 30 and 38 s. In seed 110, the relay adopts 7 s after it was cleared, and its child,
+which has locked meanwhile, disputes that for a horizon. That is `known-failures/disputes-in-series`.
