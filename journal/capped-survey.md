@@ -46,3 +46,8 @@ on links that warm and cool back to the cap. `sweep --count 600 --seed 3801 --li
 
 On chain-9 (`simulate`, three seeds), all nine surveys end at 121 s, one second after the least possible time. The radio locks at 148 to 155 s.
 A floor applies only to later samples, so each link then waits for the end of a burst, and narrows its rate from there. Earlier samples cannot be used: the route may have lengthened within the window.
+
+## Independent test
+
+`simulate`, one radio, with the asymmetry and the grandmaster's error at their limits. 200 schedules had restarts with every disk state, partitions and lowered floors, on links that cooled
+by up to their allowance or had queues of up to six windows. None had a violation.

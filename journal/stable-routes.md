@@ -101,3 +101,6 @@ Runs that stay locked (`simulate`), with `jitter-on-changeable-route.toml` for 4
 - The node's own set had proved delays only after the calibration was lost. Just after the receiver's loss it is ten times narrower than the link's, so it now always does, capped at the calibration as an independent source is.
 - `run`, the gamma row with seed 12 for 140 s: locked 0.996 of the time, with a worst error of 175 ns and no violation.
 - The cost is eight times the packets for such a node, only in an outage. A declared stable route needs none of it.
+
+An independent test spoofed the receiver 1 to 40 s before the outage, with steps, pulls and ramps, and added a reroute or a restart to half of 240 schedules. None had a false bound from 50 s into the outage on.
+When 20 such crystals on one relay lose GNSS together, its 15 other radios keep their rate. With a capacity of 1,500 exchanges a second, one node ends unlocked, and with 700, 18 do.

@@ -118,9 +118,9 @@ TEST_F(CalibratedLinkTest, LinkWithoutAWindowCalibratesALongerRouteAfterASilence
     EXPECT_NEAR(route.min_delay_ns[kUpstream], 50'000 - 253, 1);
     const double width_ns = exchange_packets(600s, delays);
     // A larger excess over the floor could be a standing queue, which hides a reroute.
-    if (lengthening_ns > kNearFloorNs) continue;
-    EXPECT_NEAR(route.round_trip_ns.high, 100'000 + lengthening_ns, 70);
-    EXPECT_LT(width_ns, 2 * lengthening_ns + 700);
+    const bool is_near_floor = lengthening_ns <= kNearFloorNs;
+    EXPECT_NEAR(route.round_trip_ns.high, 100'000 + (is_near_floor ? lengthening_ns : 0), 70);
+    EXPECT_EQ(width_ns < 2 * lengthening_ns + 700, is_near_floor);
   }
 }
 
