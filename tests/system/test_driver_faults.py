@@ -164,11 +164,15 @@ def test_corrected_driver_declaration_revokes(kernel, grandmaster, relay, correc
         state = json.loads((relay.directory / "clock.state").read_text())
         return state["edits"]["revocation_time_ms"]
 
-    start_on_phc(kernel, relay, **settings).wait_for_status(state="holdover")
-    relay.stop()
+    def run_until_first_decision(**output):
+        change_count = len(relay.read_state_changes())
+        start_on_phc(kernel, relay, **output)
+        wait_until(lambda: relay.read_state_changes()[change_count:] == ["holdover"], "a decision")
+        relay.stop()
+
+    run_until_first_decision(**settings)
     assert read_revocation_time_ms() == 0
-    start_on_phc(kernel, relay, **settings | correction).wait_for_status(state="holdover")
-    relay.stop()
+    run_until_first_decision(**settings | correction)
     assert read_revocation_time_ms() > 0
     grandmaster.start()
     start_on_phc(kernel, relay, **settings | correction).wait_for_status(state="locked")

@@ -59,18 +59,26 @@ def test_reset_clock_discards_the_calibration(measured_radio):
     assert list_stored_kinds(measured_radio) == ["surveys"]
 
 
+@pytest.mark.parametrize("keeps_page", [False, True], ids=["rebooted", "same_boot"])
 @pytest.mark.parametrize("is_deleted", [False, True], ids=["overwritten", "recreated"])
-def test_restored_backup_does_not_return_a_discarded_calibration(measured_radio, is_deleted):
+def test_restored_backup_does_not_return_a_discarded_calibration(
+    measured_radio, is_deleted, keeps_page
+):
+    # The backup's survey differs from the present one, which the page also holds.
     backup = get_state_path(measured_radio).read_text()
+    backup = backup.replace(str(SURVEY["floor_ns"]), str(2 * SURVEY["floor_ns"]))
     measured_radio.start().run_ctl("reset-clock")
     measured_radio.stop()
+    if not keeps_page:
+        measured_radio.page_path.unlink()
     if is_deleted:
         get_state_path(measured_radio).unlink()
     get_state_path(measured_radio).write_text(backup)
     measured_radio.start().wait_for_events("state_file_copied")
     measured_radio.stop()
-    assert list_stored_kinds(measured_radio) == []
+    assert list_stored_kinds(measured_radio) == (["surveys"] if keeps_page else [])
     state = json.loads(get_state_path(measured_radio).read_text())
+    assert all(survey == SURVEY for survey in state.get("surveys", {}).values())
     assert state["frequency_ppb"] == json.loads(backup)["frequency_ppb"]
 
 
