@@ -83,7 +83,7 @@ def test_known_failure_violates_the_promise_that_it_names(path, tmp_path):
     ],
 )
 def test_median_violation_count_over_seeds(name, promise, max_median, seed_count, tmp_path):
-    """A scenario's ceiling covers its worst packet timing, so it would hide a typical increase."""
+    """A scenario's ceiling applies to one seed, so it can hide an increase on most other seeds."""
     reports = [
         simulate_scenario(f"{name}.toml", tmp_path, f"--seed={100 + index}", expected_status=None)
         for index in range(seed_count)
@@ -147,6 +147,7 @@ def test_cold_front_stays_locked_with_a_bound_near_the_tdd_budget(tmp_path):
     report = simulate_scenario("cold-front.toml", tmp_path, "--trace", "*")
     assert report["broken_limits"] == []
     assert report["locked_ratio"] == 1
+    assert report["bound_p50_ns"] <= 1500
     assert report["usable_ratio"] >= 0.99
     assert report["transmit_ratio"] >= 0.85
     script = SOURCE_DIRECTORY / "bench/accuracy/bound_terms.py"
