@@ -72,6 +72,9 @@ Options for the descendants:
 Each relay moved only when its neighbour had a lease, and then waited for its own: one trip along the whole new chain for each hop. A label turns fresh as soon as
 the neighbour has moved, so relays now follow that, and all await one lease. A ring of 64 re-locks in 5.8 s; without this change, in 39.4 s.
 
+That figure did not reproduce on cb7493ff. The whole scenario, in which the grandmaster also returns after 200 s, gives 77 to 88 s and 15 to 18 `relock` violations
+on each of seeds 552001 to 552005 (0.7.0: 70 s). The cause is not traced: either the 5.8 s covered only the crash, or a later change undid it.
+
 ## Two parents at the budget
 
 A change to a source within the budget was immediate. If the active one is over by less than a tenth, and the other about as wide, the short hold-down now applies.

@@ -12,7 +12,7 @@ The smallest cluster for the second has about 60 machines of 8 cores, at 5,000 r
 
 ## carrier on separate machines
 
-Four runs (`run`), on shared virtual machines of 8 cores, in this order. All are void. None had a violation of a safety promise.
+The first four runs (`run`), on shared virtual machines of 8 cores, in this order. All are void. None had a violation of a safety promise.
 
 | Hosts, seed | Stolen CPU, by host | Last lock; last stable lock | Worst error | Void because |
 |---|---|---|---|---|
@@ -41,4 +41,34 @@ Where the time of the second run went; the cold start's limit is 5.5 s with this
 | check | 122.16 | 122.16 | 122.16 | 0 | 11.8% | 1.0% | 0.0% | 0.0% | 0.2% | 87.0% |
 | Every radio locked | 9.57 | 10.68 | 10.68 | 1 |  |  |  |  |  |  |
 
-The run of 300,000 was not started, because one late host of 60 voids it.
+A fifth run, of cb7493ff on six hosts with seed 3 and 3 to 10% stolen, was valid and passed: last lock at 9.4 s, transmission at 27.6 s, worst error 114 ns.
+
+## 300,000 radios
+
+One run of `scenarios/nation.toml` (`run`, 300 s, cb7493ff), with 4,000 relays, on 68 machines of 8 cores. **It is void**, on every host, so it does not answer question 2.
+Between 1 and 24% of the CPU time was stolen, 7 to 9% on average. Host 46, with 67 relays and 3,406 radios, stalled for 25.7 s in all and had 33.8 waiting processes;
+hosts 53 and 59 stalled for 7 and 11 s. Crossings took up to 5.4 s.
+
+| Figure | Result |
+|---|---|
+| Violations of a safety promise | 0 |
+| Late re-locks | 2,042 |
+| Radios locked after 10 s | 291,917 |
+| Worst locked error: before the power cut; just after it | 191 ns; 732 ns, not traced |
+| Bound, p99 | 1,032 ns |
+| Packets a second; busy cores | 12.1 million; about 212 |
+
+| Phase | Half done, s | 90% | All | Last host | User | Kernel | Interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| connect | -2.38 | -2.24 | -2.18 | 58 | 31.2% | 0.9% | 0.1% | 0.0% | 1.0% | 66.9% |
+| prepare | -1.29 | -0.80 | -0.05 | 46 | 6.4% | 11.7% | 0.1% | 0.0% | 1.1% | 80.6% |
+| wait | 0.00 | 0.00 | 0.00 | 67 | 0.2% | 1.2% | 0.1% | 0.0% | 0.8% | 97.7% |
+| warmup | 119.99 | 120.04 | 120.06 | 0 | 29.5% | 14.5% | 3.0% | 0.0% | 6.8% | 46.3% |
+| measure | 299.94 | 299.95 | 299.99 | 0 | 28.1% | 13.8% | 2.9% | 0.0% | 9.1% | 46.1% |
+| stop | 300.41 | 300.55 | 300.83 | 53 | 4.5% | 18.0% | 0.8% | 0.0% | 2.9% | 73.7% |
+| merge | 306.63 | 310.99 | 312.35 | 0 | 0.4% | 1.4% | 0.2% | 0.0% | 1.2% | 96.8% |
+| check | 337.68 | 337.68 | 337.68 | 0 | 10.1% | 3.9% | 0.2% | 0.0% | 1.7% | 84.1% |
+| Every radio locked | 9.09 | 13.31 | 46.46 | 46 |  |  |  |  |  |  |
+| Outage after crash at 150 s | 0.00 | 2.82 | 38.18 | 46 |  |  |  |  |  |  |
+
+Next: trace the 732 ns in `simulate`, and find why host 46 fell behind, before another run.
