@@ -25,7 +25,10 @@ def test_failover_and_link_flaps_keep_the_promises(tmp_path, nic, steer_phc):
     options = ["--set", f"nic={nic}", "--set", f"steer_phc={steer_phc}", "--trace", "r*"]
     run_lab("run", SCENARIO_PATH, tmp_path, *options)
     assert_final_lock(tmp_path)
-    assert 0.9 <= read_report(tmp_path)["exchange_ratio"] <= 1.1
+    report = read_report(tmp_path)
+    assert report["exchange_ratio"] >= 0.9
+    # A radio whose bound nears a limit raises its rate, so the cap excludes those periods.
+    assert report["max_radio_rate_share"] <= 1.25
 
 
 @pytest.mark.parametrize(
