@@ -85,12 +85,18 @@ def test_old_clock_pages_are_continued_in_place(grandmaster, radio, old_build_di
     for daemon in (grandmaster, radio):
         daemon.config["paths"]["state_file"] = "state.json"
         start_old_daemon(daemon, old_build_directory).run_ctl("wait-locked")
+    # 0.7.0 stores its checkpoint once a second, so the current file can predate the lock.
+    checkpoint_path = next(radio.directory.glob("*.checkpoint"))
+    content = checkpoint_path.read_bytes()
+    wait_until(lambda: checkpoint_path.read_bytes() != content, "the radio stores a checkpoint")
     for daemon in (radio, grandmaster):
         daemon.stop()
         wait_until(lambda: read_checked_page(daemon).state == "holdover", "the lease ends")
     for daemon in (radio, grandmaster):
         inode = daemon.page_path.stat().st_ino
-        assert daemon.start().wait_for_events("started")[-1]["state"] == "holdover"
+        daemon.start()
+        wait_until(lambda: len(daemon.read_events("started")) == 2, "the new daemon logs started")
+        assert daemon.read_events("started")[-1]["state"] == "holdover"
         assert read_checked_page(daemon).bound_ns < 1e9
         assert daemon.page_path.stat().st_ino == inode
     for daemon in (grandmaster, radio):
