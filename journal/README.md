@@ -116,6 +116,8 @@ One file for each decision: the problem, the options with their numbers, and the
 ## The lab and the tests
 
 - [The baseline, and the comparison with it](baseline.md)
+- [Figures of release 0.7.0 and earlier](figures-of-0.7.0.md)
+- [A shorter manual](short-manual.md)
 - [One checker for live and simulated runs](checker.md)
 - [Probes before the design](design-probes.md)
 - [Fuzzing](fuzzing.md)

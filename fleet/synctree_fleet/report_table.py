@@ -1,4 +1,4 @@
-"""Fetches the servers' tables of their clients' reports. docs/protocol.md has the layouts."""
+"""Fetches the servers' tables of their clients' reports. See src/ptp/wire/README.md."""
 
 import contextlib
 import functools

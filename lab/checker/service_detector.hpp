@@ -1,4 +1,4 @@
-// Decides from the wire alone which packets of a relay give time. docs/protocol.md has the layout.
+// Decides from the wire alone which packets of a relay give time. See ptp/wire/README.md.
 #pragma once
 
 #include <algorithm>

@@ -20,7 +20,7 @@ struct Peer {
 
 using PeerPlan = std::map<NodeIndex, Peer>;
 
-/// Reads the file of `run --peers`, which docs/interoperation.md describes. Throws `InputError` if
+/// Reads the file of `run --peers`, which docs/live-runs.md describes. Throws `InputError` if
 /// it is invalid or names a program that is not on PATH.
 [[nodiscard]] PeerPlan load_peer_plan(const std::string& path, const Scenario& scenario);
 

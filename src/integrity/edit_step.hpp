@@ -1,4 +1,4 @@
-// How far edits have moved a node's time. Rule 8 of docs/error-bound.md.
+// How far edits have moved a node's time. Rule 8 of integrity/README.md.
 #pragma once
 
 #include <span>

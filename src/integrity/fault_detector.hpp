@@ -1,4 +1,4 @@
-// Rules 9 to 11 of docs/error-bound.md: statistics that notice a fault which is too small or too
+// Rules 9 to 11 of integrity/README.md: statistics that notice a fault which is too small or too
 // slow for a refusal. They are outside the proof. They read the source and its link, and each
 // `widen_` function returns a hull with its argument, so no error in them can narrow a set.
 #pragma once

@@ -1,4 +1,4 @@
-// The vote before a first lock. Rule 7 of docs/error-bound.md.
+// The vote before a first lock. Rule 7 of integrity/README.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The drift of a source whose sets empty one after another. Rule 11 of docs/error-bound.md.
+// The drift of a source whose sets empty one after another. Rule 11 of integrity/README.md.
 #pragma once
 
 #include "proof/clock_set.hpp"

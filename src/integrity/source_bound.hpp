@@ -1,5 +1,5 @@
 // One source's set of true time: what its parent serves, composed with its link.
-// The rule numbers are those of docs/error-bound.md.
+// The rule numbers are those of integrity/README.md.
 #pragma once
 
 #include <tuple>

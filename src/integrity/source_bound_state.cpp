@@ -1,4 +1,4 @@
-// The transitions between a source's states. Rule 3 of docs/error-bound.md.
+// The transitions between a source's states. Rule 3 of integrity/README.md.
 #include <utility>
 
 #include "integrity/source_bound.hpp"

@@ -1,5 +1,5 @@
 // The node's set of true time, from its checkpoint and its sources. Within the declared limits all
-// those sets contain the truth. The numbered rules of docs/error-bound.md handle a broken limit.
+// those sets contain the truth. The numbered rules of integrity/README.md handle a broken limit.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,5 @@
 // A false limit on all links of a node shows only at a client with another source, which objects.
-// Rules 7 and 8 of docs/error-bound.md.
+// Rules 7 and 8 of integrity/README.md.
 #include <utility>
 
 #include "integrity/source_combiner.hpp"

@@ -1,5 +1,5 @@
 // How far a source's time moved when its link contradicted the limits. Rule 9 of
-// docs/error-bound.md.
+// integrity/README.md.
 #pragma once
 
 #include "proof/clock_set.hpp"

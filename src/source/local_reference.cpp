@@ -34,7 +34,7 @@ void LocalReference::add_pulse(Instant now, const ReferencePulse& pulse) {
   const TimeSet set = make_pulse_set(pulse.local_time, pulse.time,
                                      config_.max_reference_error_ns + pulse.conversion_error_ns,
                                      config_.oscillator);
-  // Rule 1 of docs/error-bound.md.
+  // Rule 1 of integrity/README.md.
   if (is_healthy && bound_.is_truechimer() && !set.overlaps(bound_.get_set().value()) &&
       now.monotonic >= drop_time_ + kHorizon) {
     drop_time_ = now.monotonic;

@@ -1,4 +1,4 @@
-// The rules of the survey in docs/error-bound.md.
+// The rules of the survey in src/path/README.md.
 #include "tests/bound/surveyed_link.hpp"
 
 namespace synctree {

@@ -29,7 +29,7 @@ struct __attribute__((packed)) Frame {
   __u8 message[kReplySize];
 };
 
-/// Item 2 of docs/protocol.md.
+/// Item 2 of ptp/wire/README.md.
 struct __attribute__((packed)) ReplyItem {
   __u8 has_previous;
   __u8 residence_time;

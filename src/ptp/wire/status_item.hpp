@@ -1,5 +1,5 @@
 // Version 2 of the status item, which ends with the link item, which ends with the premises item.
-// See docs/protocol.md.
+// See ptp/wire/README.md.
 #pragma once
 
 #include "ptp/wire/byte_stream.hpp"
