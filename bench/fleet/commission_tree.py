@@ -67,7 +67,9 @@ def adopt_lab_settings(plan: Plan, run_directory: Path) -> None:
         if "server" in config:
             tables[name]["server"] = {"poll_interval_ms": config["server"]["poll_interval_ms"]}
     plan.classes.document["settings"] = {"node": tables}
-    plan.inventory = parse_inventory(plan.inventory_text, Path("inventory"), plan.classes)
+    plan.all_nodes = plan.inventory = parse_inventory(
+        plan.inventory_text, Path("inventory"), plan.classes
+    )
     key_path = run_directory / name / config["authentication"]["sa_file"]
     shutil.copyfile(key_path, plan.directory / "configs/sa.cfg")
     write_plan(plan)

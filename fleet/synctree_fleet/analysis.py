@@ -33,9 +33,10 @@ class Cohort(RadioGroup):
 
 
 def group_radios(inventory: Inventory, router: Router) -> list[RadioGroup]:
+    """Omits the radios below a site node."""
     members = defaultdict(list)
     for node in inventory.values():
-        if node.role == "radio":
+        if node.role == "radio" and (not node.third_party or node.parents[0] in router.servers):
             members[node.parents, node.links, node.class_key].append(node)
     return [
         RadioGroup(radios, router.select_route(radios[0], router.routes))
@@ -46,7 +47,7 @@ def group_radios(inventory: Inventory, router: Router) -> list[RadioGroup]:
 class Analysis:
     def __init__(self, inventory: Inventory, model: BudgetModel) -> None:
         self.phase_budget_ns = model.classes.phase_budget_ns
-        self.router = Router(inventory, model)
+        self.inventory, self.router = inventory, Router(inventory, model)
         self.groups = group_radios(inventory, self.router)
         self.cohorts: dict[object, Cohort] = {}
         self.cohorts_by_parent: dict[str, list[Cohort]] = defaultdict(list)
@@ -57,7 +58,9 @@ class Analysis:
             {name: len(names) for name, names in self.router.client_relays.items()}
         )
         for group in self.groups:
-            self.client_counts.update(dict.fromkeys(group.radios[0].parents, len(group.radios)))
+            # A client of an Ethernet port needs no grant.
+            client_count = sum(not radio.parent_interface for radio in group.radios)
+            self.client_counts.update(dict.fromkeys(group.radios[0].parents, client_count))
             self.add_to_cohort(group)
             if group.route:
                 self.active_counts[group.route.path[0]] += len(group.radios)
@@ -173,13 +176,33 @@ class Analysis:
             "paths": [self.describe_path(radio, name) for name in parents],
             "max_failover_bound_ns": math.ceil(max_bound_ns) if max_bound_ns else None,
             "single_points_of_failure": group.single_points_of_failure,
+            **({"third_party": True} if radio.third_party else {}),
         }
+
+    def add_site_radios(self, radios: Table) -> None:
+        """A radio below a site node has that node's results, and no findings of its own."""
+        descriptions: dict[str, Table] = {}
+        for name, node in self.inventory.items():
+            if node.parent_interface and (site_name := node.parents[0]) in radios:
+                if site_name not in descriptions:
+                    site = radios[site_name]
+                    descriptions[site_name] = site | {
+                        "path": site["path"] and (site_name, *site["path"]),
+                        "paths": [
+                            item | {"path": (site_name, *item["path"])} for item in site["paths"]
+                        ],
+                        "single_points_of_failure": [site_name, *site["single_points_of_failure"]],
+                        "third_party": True,
+                    }
+                radios[name] = descriptions[site_name]
 
     def describe_server(self, node: Node) -> Table:
         description = self.describe_route([node], self.router.routes.get(node.name))
         client_count, cost = self.client_counts[node.name], self.loss_costs[node.name]
         gain, peak_failure = self.peak_gains[node.name]
         peak_count = self.active_counts[node.name] + gain
+        if node.third_party:
+            description["third_party"] = True
         if client_count > node.max_clients:
             self.add_findings(
                 [node],
@@ -218,15 +241,18 @@ class Analysis:
             )
             waves[wave_indices[name]].append(name)
         radio_names = [radio.name for group in self.groups for radio in group.radios]
-        return list(filter(None, [*(waves[index] for index in sorted(waves)), radio_names]))
+        daemon_waves = (
+            [name for name in names if not self.inventory[name].third_party]
+            for names in (*(waves[index] for index in sorted(waves)), radio_names)
+        )
+        return list(filter(None, daemon_waves))
 
     def add_renewal_growth(self, report: Table) -> None:
         """Adds what the prediction omits for a grandmaster without a feeder."""
         for name, entry in report["grandmasters"].items():
             steering_ppb = self.router.model.classes.get_max_steering_ppb(self.router.servers[name])
-            entry["renewal_growth_ns"] = math.ceil(
-                steering_ppb * (RENEWAL_INTERVAL_S + MAX_RECORD_AGE_S)
-            )
+            duration_s = 0 if "third_party" in entry else RENEWAL_INTERVAL_S + MAX_RECORD_AGE_S
+            entry["renewal_growth_ns"] = math.ceil(steering_ppb * duration_s)
         growths_ns = [entry["renewal_growth_ns"] for entry in report["grandmasters"].values()]
         if not (growth_ns := max(growths_ns, default=0)):
             return
@@ -252,5 +278,6 @@ class Analysis:
             for group in cohort.groups:
                 names = [radio.name for radio in group.radios]
                 report["radios"].update(dict.fromkeys(names, self.describe_group(group, cohort)))
+        self.add_site_radios(report["radios"])
         self.add_renewal_growth(report)
         return report

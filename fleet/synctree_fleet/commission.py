@@ -54,6 +54,8 @@ class Commissioner:
 
     def get_withdrawn_keys(self, node: Node) -> set[str]:
         """Returns those of a running node's limits, other than path limits."""
+        if node.third_party:
+            return set()
         if node.name not in self.withdrawn_keys:
             keys = self.fleet[node.name].list_withdrawn_keys(node, self.declarations)
             self.withdrawn_keys[node.name] = set(keys)
@@ -94,7 +96,7 @@ class Commissioner:
         lowest_ns = self.get_lowest_round_trip_ns(key)
         rise_ns = measurement.get("surveyed_ns", 0) - lowest_ns
         if "window_s" not in measurement:
-            if parent.name not in self.fleet:
+            if parent.name not in self.fleet and not parent.third_party:
                 return 0
             # The bound rests on the running limits, which can lack a recorded calibration.
             limits = link.limits
@@ -106,7 +108,10 @@ class Commissioner:
                 asymmetry_ns=limits.get("max_asymmetry_ns", recorded_ns / 2),
                 round_trip_slack_ns=slack_ns,
             )
-            parent_bound_ns = self.fleet[parent.name].measurement.get("max_bound_ns", math.inf)
+            if parent.third_party:
+                parent_bound_ns = self.plan.classes.get_reference_error_ns(parent)
+            else:
+                parent_bound_ns = self.fleet[parent.name].measurement.get("max_bound_ns", math.inf)
             rise_ns = 2 * (measurement.get("min_bound_ns", 0) - parent_bound_ns - sum(budget))
         return rise_ns if rise_ns > self.compute_tolerance_ns(key) else 0
 
@@ -148,7 +153,7 @@ class Commissioner:
             return "no complete survey"
         if link.is_silent:
             return f"its condition is {link.condition}"
-        if parent.name not in self.fleet:
+        if parent.name not in self.fleet and not parent.third_party:
             return f"{parent.name} has no metrics, so its limits are unknown"
         class_limits = self.declarations.get_class_limits(node, parent)
         keys = self.get_withdrawn_keys(node) | self.get_withdrawn_keys(parent)
@@ -273,6 +278,8 @@ class Commissioner:
 
     def has_verified_limits(self, node: Node) -> bool:
         """Returns whether the plan supports every limit and parent that the node runs with."""
+        if node.third_party:
+            return True
         running = self.fleet.get(node.name)
         if not running or running.precedes_reload or running.has_refuted_link:
             return False
@@ -351,7 +358,7 @@ def report_pending_nodes(view: NetworkView) -> bool:
         ]
         return len(names), any(map(selector.has_withdrawn_limit, current_names))
 
-    results = map_shares(check_nodes, list(view.inventory))
+    results = map_shares(check_nodes, view.plan.list_daemon_names())
     print(f"{sum(count for count, _ in results):,} pending for apply.")
     return not any(is_withdrawn for _, is_withdrawn in results)
 

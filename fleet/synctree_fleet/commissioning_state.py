@@ -8,9 +8,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from .addresses import parse_address
 from .classes import Table
 from .files import InputError
-from .inventory import Node, parse_address
+from .inventory import Node
 from .packed_premises import pack_premises, unpack_premises
 from .transaction import Transaction, get_committed_path
 

@@ -68,6 +68,8 @@ def write_configs(
     """Returns the new members of `planned_edits`."""
     state, edits = builder.plan.state, {}
     for node in nodes:
+        if node.third_party:
+            continue
         config, file_name = builder.build_config(node), f"configs/{node.name}.toml"
         planned_ms, is_unexported = state.planned_edits.get(node.name, (0, False))
         edit_time_ms = max(planned_ms, state.edit_times_ms.get(node.name, 0))

@@ -72,6 +72,8 @@ class Declarations:
 
     def get_node_limits(self, node: Node) -> Table:
         limits = self.classes.get_oscillator_limits(node) | self.get_network_limits(node)
+        if node.third_party:  # Its event messages are shorter, and so are their round trips.
+            limits["timestamping"] = "third_party"
         if node.role == "grandmaster":
             limits["max_error_ns"] = self.classes.get_reference_error_ns(node)
             limits["max_steering_ppb"] = self.classes.get_max_steering_ppb(node)

@@ -6,12 +6,12 @@ import io
 import itertools
 import operator
 import re
-import socket
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .addresses import MAC_ADDRESS_PATTERN, parse_address, parse_mac_address
 from .classes import Classes
 from .files import InputError
 from .settings import ROLES, NodeSettings, resolve_settings
@@ -26,6 +26,8 @@ OPTIONAL_COLUMNS = (
     "burst_up",
     "management_address",
     "max_round_trip_change_ns",
+    "third_party",
+    "parent_interface",
 )
 COLUMNS = REQUIRED_COLUMNS + OPTIONAL_COLUMNS
 OWN_COLUMNS = ("name", "address", "management_address", "parents")
@@ -59,6 +61,8 @@ class Node:
     burst_down: str
     burst_up: str
     max_round_trip_change_ns: int | None
+    third_party: bool  # It has no synctree.
+    parent_interface: str  # Of a third-party radio on a G.8275.1 port. Its address is then a MAC.
     settings: NodeSettings
     # Equal for nodes to whose bound a link of one class to one parent adds the same.
     class_key: object
@@ -124,24 +128,6 @@ def check_header(header: list[str], location: str) -> None:
             raise InputError(f"{location}: unknown column {column!r}; did you mean {matches[0]}?")
 
 
-def parse_address(text: str, column: str = "address") -> str:
-    """Returns the canonical form of a unicast address."""
-    family = socket.AF_INET6 if ":" in text else socket.AF_INET
-    try:
-        packed = socket.inet_pton(family, text)
-    except (OSError, ValueError):
-        raise ValueError(f"{column} must be an IPv4 or IPv6 address, got {text!r}") from None
-    if family == socket.AF_INET and 0 < packed[0] < 224:
-        return text  # inet_pton accepts only the canonical form.
-    if packed.startswith(bytes(10) + b"\xff\xff"):
-        family, packed = socket.AF_INET, packed[12:]
-    if not any(packed) or packed[0] >= (224 if family == socket.AF_INET else 255):
-        raise ValueError(f"{column} must be a unicast address, got {text!r}")
-    if family == socket.AF_INET6 and b"\xfe\x80" <= packed < b"\xfe\xc0":
-        raise ValueError(f"{column} must not be link-local, got {text!r}")
-    return socket.inet_ntop(family, packed)
-
-
 def check_class_name(column: str, table_name: str, name: str, classes: Classes) -> None:
     if name not in classes.document[table_name]:
         defined = ", ".join(classes.document[table_name]) or "none"
@@ -160,9 +146,9 @@ def parse_integer(text: str, column: str) -> int | None:
     return int(match[1])
 
 
-def parse_route_can_change(text: str) -> bool:
-    if text.lower() not in ("yes", "true", "1", "no", "false", "0"):
-        raise ValueError(f"route_can_change must be yes or no, got {text!r}")
+def parse_boolean(text: str, column: str) -> bool:
+    if text.lower() not in ("yes", "true", "1", "no", "false", "0", ""):
+        raise ValueError(f"{column} must be yes or no, got {text!r}")
     return text.lower() in ("yes", "true", "1")
 
 
@@ -177,6 +163,16 @@ def parse_links(text: str, parent_count: int, classes: Classes) -> tuple[str, ..
     return tuple(names * (parent_count // len(names)))
 
 
+def check_third_party_cells(row: dict[str, str], third_party: bool, parent_count: int) -> None:
+    role = row["role"].lower()
+    if third_party and role == "relay":
+        raise ValueError("third_party must be no for a relay; list the clock as a grandmaster")
+    if third_party and row["gnss_error_ns"]:
+        raise ValueError("gnss_error_ns must be empty for a third party")
+    if row["parent_interface"] and not (third_party and role == "radio" and parent_count == 1):
+        raise ValueError("parent_interface requires a third_party radio with one parent")
+
+
 def parse_shared_cells(
     row: dict[str, str], parent_count: int, settings_name: str | None, classes: Classes
 ) -> tuple[Any, ...]:
@@ -188,12 +184,16 @@ def parse_shared_cells(
         parse_integer(row[column], column)
         for column in ("max_clients", "gnss_error_ns", "max_round_trip_change_ns")
     )
-    route_can_change = parse_route_can_change(row["route_can_change"] or "no")
+    route_can_change, third_party = (
+        parse_boolean(row[column], column) for column in ("route_can_change", "third_party")
+    )
+    check_third_party_cells(row, third_party, parent_count)
     if route_can_change and change_ns:
         raise ValueError(
             "max_round_trip_change_ns declares a stable route, but route_can_change is yes"
         )
-    check_class_name("oscillator", "oscillator", oscillator, classes)
+    if oscillator or not (third_party and role == "radio"):
+        check_class_name("oscillator", "oscillator", oscillator, classes)
     if role == "grandmaster":
         if gnss_error_ns:
             raise ValueError("gnss_error_ns must be empty for a grandmaster; use max_error_ns")
@@ -207,11 +207,18 @@ def parse_shared_cells(
     for column in ("burst_down", "burst_up"):
         if row[column]:
             check_class_name(column, "burst", row[column], classes)
-    if interface and not INTERFACE_PATTERN.fullmatch(interface):
-        raise ValueError(f"interface must be a Linux interface name, got {interface!r}")
+    for column in ("interface", "parent_interface"):
+        if row[column] and not INTERFACE_PATTERN.fullmatch(row[column]):
+            raise ValueError(f"{column} must be a Linux interface name, got {row[column]!r}")
     tables = classes.document.get("settings", {})
     settings = resolve_settings(tables, role, oscillator, links, settings_name)
-    if parent_count:
+    has_choice = "authentication" in settings.third_party or not classes.document["authentication"]
+    if third_party and role == "grandmaster" and not has_choice:
+        raise ValueError(
+            "a third-party grandmaster requires the setting third_party.authentication: a table "
+            "with spp and active_key_id, or false to accept unsigned time"
+        )
+    if parent_count and not third_party:
         gnss_error_ns = gnss_error_ns or settings.get_value("reference", "max_error_ns")
     return (
         role,
@@ -224,8 +231,10 @@ def parse_shared_cells(
         row["burst_down"],
         row["burst_up"],
         change_ns,
+        third_party,
+        row["parent_interface"],
         settings,
-        repr((role, oscillator, gnss_error_ns, settings.budget_key)),
+        repr((role, oscillator, gnss_error_ns, third_party, settings.budget_key)),
     )
 
 
@@ -274,10 +283,18 @@ class RowParser:
         )
         if not (members := self.row_members.get(key)):
             members = self.row_members[key] = self.parse_members(*key)
-        address = parse_address(address)
+        node = Node(line_number, name, address, management_address, *members)
+        if node.parent_interface:
+            node.address = parse_mac_address(address)
+        elif node.third_party and MAC_ADDRESS_PATTERN.fullmatch(address.lower()):
+            raise ValueError(f"the MAC address {address} requires a radio with parent_interface")
+        else:
+            node.address = parse_address(address)
         if management_address:
-            management_address = parse_address(management_address, "management_address")
-        return Node(line_number, name, address, management_address or address, *members)
+            node.management_address = parse_address(management_address, "management_address")
+        else:
+            node.management_address = node.address
+        return node
 
 
 def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) -> None:
@@ -288,6 +305,10 @@ def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) ->
                 raise ValueError(f"parents names an undefined node: {name!r}")
         elif parent is node:
             raise ValueError(f"parents names the node itself: {name!r}")
+        elif node.third_party and parent.third_party:
+            raise ValueError(f"parents of a third party names another third party: {name!r}")
+        elif node.parent_interface:
+            pass
         elif parent.role == "radio":
             raise ValueError(f"parents names a radio, which serves no clients: {name!r}")
         elif node.parents.count(name) > 1:
@@ -320,6 +341,7 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
     valid_keys = set()
     for node in inventory.values():
         # The result is the same for radios with the same parents, settings and IP version.
+        # Third parties and Ethernet ports have settings objects of their own.
         key = node.parents, node.settings, ":" in node.address
         try:
             if key not in valid_keys or node.role != "radio":
@@ -389,13 +411,13 @@ def find_changed_rows(
 
 
 def index_clients(inventory: Inventory) -> dict[str, list[Node]]:
-    """Returns, for each grandmaster and relay, the nodes that list it as a parent."""
+    """Returns, for each grandmaster, relay and site node, the nodes that list it as a parent."""
     clients: dict[str, list[Node]] = {
         name: [] for name, node in inventory.items() if node.role != "radio"
     }
     for node in inventory.values():
         for parent_name in node.parents:
-            clients[parent_name].append(node)
+            clients.setdefault(parent_name, []).append(node)
     return clients
 
 

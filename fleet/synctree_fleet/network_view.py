@@ -49,6 +49,10 @@ class NetworkView:
         return (self.nodes.get(name) or self.inventory[name]).address
 
     def is_serving(self, name: str) -> bool:
+        if self.inventory[name].third_party:  # Only its clients' links show its state.
+            clients = map(self.nodes.__getitem__, self.client_names[self.inventory[name].address])
+            links = (client.links[self.inventory[name].address] for client in clients)
+            return any(link.condition == "usable" for link in links)
         return (
             name in self.nodes and self.nodes[name].is_locked and name not in self.disrupted_names
         )

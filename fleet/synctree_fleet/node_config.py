@@ -14,6 +14,12 @@ from .files import InputError
 from .inventory import Node, index_clients
 from .plan import Plan
 from .settings import merge_tables
+from .third_party_config import (
+    add_third_party_radios,
+    build_grandmaster_keys,
+    get_keys,
+    index_third_party_radios,
+)
 
 SA_FILE_NAME = "sa.cfg"
 MAX_CONFIG_SIZE = 1 << 20  # The limit of synctreed.
@@ -40,7 +46,11 @@ class ConfigBuilder:
 
     @functools.cached_property
     def clients(self) -> dict[str, list[Node]]:
-        return index_clients(self.plan.inventory)
+        return index_clients(self.plan.all_nodes)
+
+    @functools.cached_property
+    def third_party_radios(self) -> dict[str, list[Node]]:
+        return index_third_party_radios(self.plan)
 
     def build_parent_table(self, node: Node, parent: Node, path_limits: Table) -> Table:
         table: Table = {"name": parent.name, "address": parent.address, **path_limits}
@@ -48,11 +58,14 @@ class ConfigBuilder:
             table["port"] = port
         if not node.settings.is_empty:
             table |= node.settings.get_parent_table(node.get_link(parent), parent.name)
+        if parent.third_party:
+            table = merge_tables(build_grandmaster_keys(self.plan.classes, parent), table)
         return table
 
     def build_server_table(self, node: Node, extra_clients: dict[str, str]) -> Table:
         """`extra_clients` has the role of each further address to allow."""
-        roles = {client.address: client.role for client in self.clients[node.name]} | extra_clients
+        clients = [client for client in self.clients[node.name] if not client.parent_interface]
+        roles = {client.address: client.role for client in clients} | extra_clients
         settings = node.settings.table.get("server", {})
         # The list must not be empty, so a server without clients allows only its own address.
         networks = list_networks(list(roles)) + settings.get("allowed_networks", [])
@@ -106,6 +119,8 @@ class ConfigBuilder:
             if node.gnss_error_ns:
                 kept["reference"] = {"max_error_ns": node.gnss_error_ns}
             config = merge_tables(merge_tables(config, node.settings.table), kept)
+        if radios := self.third_party_radios.get(node.name):
+            add_third_party_radios(config, radios)
         if not config["network"]["interface"]:
             del config["network"]["interface"]
         return config
@@ -120,6 +135,18 @@ class ConfigBuilder:
             )
         return text
 
+    def select_third_party_peers(self) -> dict[object, Node]:
+        """Returns a daemon for each combination of third parties' settings and number of ports."""
+        peers: dict[object, Node] = {}
+        for name, node in self.plan.inventory.items():
+            others = self.clients[name] if node.third_party else ()
+            peers |= {(node.settings, other.settings): other for other in others}
+            if radios := self.third_party_radios.get(name):
+                kinds = {(repr(get_keys(radio)), radio.parent_interface) for radio in radios}
+                keys = frozenset((text, bool(interface)) for text, interface in kinds)
+                peers[node.settings, keys, len(kinds)] = node
+        return peers
+
     def validate_settings(self, key_text: str) -> None:
         """Has synctreed's parser load one configuration for each combination of settings."""
 
@@ -131,10 +158,11 @@ class ConfigBuilder:
                     f"the settings of {node.name} (line {node.line_number}) are invalid: {error}"
                 ) from None
 
-        nodes = {
+        nodes: dict[object, Node] = {
             (node.settings, node.interface, bool(node.gnss_error_ns), ":" in node.address): node
             for node in reversed(self.plan.inventory.values())
-            if not node.settings.is_empty
+            if not node.settings.is_empty and not node.third_party
         }
+        nodes |= self.select_third_party_peers()
         with ThreadPoolExecutor() as executor:
             list(executor.map(validate_node, reversed(nodes.values())))

@@ -20,7 +20,7 @@ DEFAULT_METRICS_PORT = 9319
 class Plan:
     directory: Path
     inventory_text: str
-    inventory: Inventory
+    all_nodes: Inventory
     classes: Classes
     state: CommissioningState = field(default_factory=CommissioningState)
     requested_key_id: int | None = None  # --active-key-id
@@ -29,6 +29,20 @@ class Plan:
     # differ, and the addresses that they have or had.
     affected_names: set[str] | None = None
     affected_addresses: set[str] = field(default_factory=set)
+
+    def __post_init__(self) -> None:
+        self.third_party_radios = {
+            name: node for name, node in self.all_nodes.items() if node.third_party and node.parents
+        }
+        # The nodes that run synctree, and their parents.
+        self.inventory = self.all_nodes
+        if radios := self.third_party_radios:
+            self.inventory = {
+                name: node for name, node in self.all_nodes.items() if name not in radios
+            }
+
+    def list_daemon_names(self) -> list[str]:
+        return [name for name, node in self.inventory.items() if not node.third_party]
 
     @property
     def metrics_port(self) -> int:

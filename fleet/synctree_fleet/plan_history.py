@@ -34,10 +34,10 @@ def compare_rows(plan: Plan) -> Plan | None:
     classes, text = read_stored_inputs(plan)
     if classes != plan.classes:
         return None
-    if not (rows := find_changed_rows(text, plan.inventory_text, plan.inventory, classes)):
+    if not (rows := find_changed_rows(text, plan.inventory_text, plan.all_nodes, classes)):
         return None
     old_nodes, new_nodes = rows
-    inventory = plan.inventory.copy()
+    inventory = plan.all_nodes.copy()
     for node in new_nodes:
         del inventory[node.name]
     inventory |= {node.name: node for node in old_nodes}

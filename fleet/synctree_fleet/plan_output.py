@@ -121,7 +121,7 @@ def format_report(report: Table) -> Iterator[bytes]:
 
 
 def write_report(plan: Plan, ring: KeyRing | None, transaction: Transaction) -> PlanSummary:
-    report = Analysis(plan.inventory, plan.create_budget_model()).build_report()
+    report = Analysis(plan.all_nodes, plan.create_budget_model()).build_report()
     if ring:
         report_transparent_clocks(plan, ring, report)
     report_unstable_calibrations(plan, report)
@@ -175,7 +175,7 @@ def write_inputs(plan: Plan, document: Table, transaction: Transaction) -> list[
     """Returns the paths of the configurations that the plan no longer has."""
     transaction.write_file(INVENTORY_NAME, plan.inventory_text)
     transaction.write_file(CLASSES_NAME, tomli_w.dumps(document))
-    return [path for path, _ in iterate_configs(plan.directory, plan.inventory)]
+    return [path for path, _ in iterate_configs(plan.directory, plan.list_daemon_names())]
 
 
 def write_plan(plan: Plan) -> PlanSummary:

@@ -77,7 +77,7 @@ def write_prometheus_files(plan: Plan, transaction: Transaction) -> None:
             f'{{"targets": ["{format_endpoint(*plan.get_metrics_endpoint(node))}"], '
             f'"labels": {{"node": "{name}", "planned_role": "{node.role}"}}}}'
             for name, node in plan.inventory.items()
-            if (node.role == "radio") == has_radios
+            if (node.role == "radio") == has_radios and not node.third_party
         ]
         transaction.write_file(f"prometheus/{file_name}", f"[{', '.join(targets)}]")
     transaction.write_file("prometheus/alerts.yml", format_rules())

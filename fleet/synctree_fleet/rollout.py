@@ -98,7 +98,7 @@ class Rollout:
 
     def refresh_neighbors(self, names: Iterable[str]) -> None:
         oldest_s = max(self.change_time_s, time.time() - MAX_STATE_AGE_S)
-        neighbors = self.view.collect_neighbors(names)
+        neighbors = self.view.collect_neighbors(names) & self.read_times_s.keys()
         self.read_nodes(
             {name for name in neighbors if self.read_times_s[name] < oldest_s}, oldest_s
         )
@@ -262,10 +262,11 @@ class Rollout:
         return any(running and running.is_acquiring for running in neighbors)
 
     def apply_steps(self) -> None:
-        self.read_nodes(self.plan.inventory, self.change_time_s)
+        names = self.plan.list_daemon_names()
+        self.read_nodes(names, self.change_time_s)
         # One lost reply among many must not leave a node pending.
-        self.read_nodes(self.plan.inventory.keys() - self.view.nodes.keys(), self.change_time_s)
-        for name in self.plan.inventory:
+        self.read_nodes(names - self.view.nodes.keys(), self.change_time_s)
+        for name in names:
             if self.selector.runs_plan(name):
                 self.finish_node(name)
             else:

@@ -59,6 +59,8 @@ class Router:
 
     def extend_route(self, node: Node, parent_name: str, routes: Routes) -> Route:
         route, parent = routes[parent_name], self.servers[parent_name]
+        if node.third_party:  # It has no bound, so this is the bound of the time that it is served.
+            return route._replace(path=(parent_name, *route.path))
         link = self.model.get_link_budget(node, parent)
         if node.gnss_error_ns:
             link = self.model.calibrate_link(node, parent, link, route.bound_ns)

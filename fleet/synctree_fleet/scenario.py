@@ -8,6 +8,7 @@ from .budget import FIBRE_DELAY_PPM_PER_KELVIN
 from .classes import CLASS_TABLE_NAMES, Table
 from .inventory import Node
 from .plan import Plan
+from .third_party_config import index_third_party_radios
 
 # Measured by `./run bench fleet slack`. The prediction assumes more.
 MEDIAN_SURVEY_SLACK_NS = 81
@@ -48,7 +49,24 @@ def build_link_classes(plan: Plan, links: Table, capped_names: set[str]) -> Tabl
     return classes
 
 
-def format_node(node: Node, quoted_class_names: dict[str, str], is_capped: bool) -> str:
+def format_third_party_keys(
+    plan: Plan, node: Node, radios: list[Node], quoted_class_names: dict[str, str]
+) -> str:
+    """The lab has one radio on each port, none on unicast, and no keys for a third party."""
+    if node.third_party:
+        return "" if plan.classes.document["authentication"] else ", third_party = true"
+    if not (ports := {radio.parent_interface: radio for radio in radios if radio.parent_interface}):
+        return ""
+    radio = next(iter(ports.values()))
+    oscillator, link = map(
+        quoted_class_names.get, (radio.oscillator or node.oscillator, radio.links[0])
+    )
+    return f", vendor_radios = {{ count = {len(ports)}, oscillator = {oscillator}, link = {link} }}"
+
+
+def format_node(
+    node: Node, quoted_class_names: dict[str, str], is_capped: bool, further_keys: str
+) -> str:
     text = f'  {{ name = "{node.name}", role = "{node.role}"'
     text += f", oscillator = {quoted_class_names[node.oscillator]}"
     if names := [
@@ -64,7 +82,7 @@ def format_node(node: Node, quoted_class_names: dict[str, str], is_capped: bool)
         text += f", gnss_error_ns = {node.gnss_error_ns}"
     if node.role != "radio":
         text += f", max_clients = {node.max_clients}"
-    return text + " },\n"
+    return text + further_keys + " },\n"
 
 
 def format_scenario(plan: Plan, document: Table, depth: int, capped_names: set[str]) -> str:
@@ -88,9 +106,17 @@ def format_scenario(plan: Plan, document: Table, depth: int, capped_names: set[s
     quoted_names = {
         name: json.dumps(name, ensure_ascii=False) for table in tables.values() for name in table
     }
+    radios = index_third_party_radios(plan)
+    further_keys = {
+        name: format_third_party_keys(plan, node, radios.get(name, []), quoted_names)
+        for name, node in plan.inventory.items()
+        if node.third_party or name in radios
+    }
     nodes = "".join(
         [
-            format_node(node, quoted_names, node.name in capped_names)
+            format_node(
+                node, quoted_names, node.name in capped_names, further_keys.get(node.name, "")
+            )
             for node in plan.inventory.values()
         ]
     )

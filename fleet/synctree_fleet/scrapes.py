@@ -8,7 +8,8 @@ import itertools
 import statistics
 from collections.abc import Iterator
 
-from .inventory import Inventory, Node, parse_address
+from .addresses import parse_address
+from .inventory import Inventory, Node
 from .prometheus_api import Labels, PrometheusClient, Vector
 from .prometheus_config import SCRAPE_INTERVAL_S
 

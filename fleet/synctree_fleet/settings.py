@@ -35,21 +35,28 @@ KEY_TYPES: dict[str, tuple[type, ...]] = {
         ("network", "oscillator", "parent", "parents", "reference", "server", "authentication"),
         (dict,),
     ),
-    **dict.fromkeys(("metrics", "output", "paths", "parent.third_party"), (dict,)),
+    **dict.fromkeys(("metrics", "output", "paths", "third_party", "parent.third_party"), (dict,)),
     **dict.fromkeys(("domain", "network.port", "metrics.port", "server.max_clients"), (int,)),
+    "third_party.authentication": (bool, dict),
+    "third_party.probe": (bool,),
     **dict.fromkeys(("network.interface", "network.timestamping"), (str,)),
     **dict.fromkeys(("server.allowed_networks", "server.relay_networks"), (list,)),
     **dict.fromkeys(
         (
             *("phase_budget_ns", "rate_hz", "network.max_timestamp_error_ns"),
             *("oscillator.max_offset_ppb", "oscillator.max_drift_ppb_per_s"),
+            "third_party.phase_budget_ns",
             *("oscillator.max_wander_ppb", "reference.max_error_ns", "reference.max_steering_ppb"),
         ),
         (int, float),
     ),
 }
 TYPE_NAMES = {dict: "a table", int: "an integer", float: "a number", str: "a string"}
-TYPE_NAMES[list] = "an array"
+TYPE_NAMES |= {list: "an array", bool: "true or false"}
+THIRD_PARTY_KEYS = (
+    *("authentication", "timescale", "holdover_budget_ns"),
+    *("phase_budget_ns", "probe"),
+)
 
 
 def merge_tables(base: Table, overrides: Table) -> Table:
@@ -69,6 +76,8 @@ def check_value(value: object, path: str, location: str) -> None:
         raise ValueError(f'{location} cannot be "client"; each parent must be in the inventory')
     if path in KEY_TYPES and type(value) not in KEY_TYPES[path]:
         raise ValueError(f"{location} must be {TYPE_NAMES[KEY_TYPES[path][-1]]}, got {value!r}")
+    if path.startswith("third_party.") and path.split(".")[1] not in THIRD_PARTY_KEYS:
+        raise ValueError(f"{location} is unknown; expected {', '.join(THIRD_PARTY_KEYS)}")
     if isinstance(value, (int, float)) and not abs(value) < 1e15:
         raise ValueError(f"{location} must be a number below 1e15, got {value}")
     if isinstance(value, dict):
@@ -121,6 +130,7 @@ class NodeSettings:
     table: Table = field(default_factory=dict)  # Without `parent` and `parents`.
     parent_tables: dict[str, Table] = field(default_factory=dict)  # By link class.
     named_parent_tables: dict[str, Table] = field(default_factory=dict)
+    third_party: Table = field(default_factory=dict)  # Applies only to a third party's row.
 
     def __post_init__(self) -> None:
         self.domain = self.table.get("domain", DEFAULT_DOMAIN)
@@ -159,4 +169,5 @@ def resolve_settings(
         for link in [scope_link] if scope_link else links:
             parent_tables[link] = merge_tables(parent_tables[link], parent_table)
     named_parent_tables = merged.pop("parents", {})
-    return NodeSettings(merged, parent_tables, named_parent_tables)
+    third_party = merged.pop("third_party", {})
+    return NodeSettings(merged, parent_tables, named_parent_tables, third_party)

@@ -9,9 +9,9 @@ from collections import Counter, defaultdict
 from collections.abc import Container
 from datetime import datetime, timezone
 
+from .addresses import parse_address
 from .classes import Table
 from .incidents import Incident, IncidentFinder
-from .inventory import parse_address
 from .plan import Plan
 from .snapshot import STATES_WITHOUT_DATA, Snapshot
 from .text_format import format_count, format_names, truncate_lines

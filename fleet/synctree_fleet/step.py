@@ -187,6 +187,8 @@ class StepSelector:
         return self.admitting_digests[server.name]
 
     def admits_clients(self, server: Node) -> bool:
+        if server.third_party:
+            return True
         running = self.view.nodes.get(server.name)
         if not running or running.address != server.address:
             return False
@@ -211,6 +213,7 @@ class StepSelector:
     def list_peer_keys(self, node: Node, step: Step) -> dict[str, KeyState | None]:
         view = self.view
         names = [*view.list_parent_names(node.name), *view.list_client_names(node.name)]
+        names = [name for name in names if not view.inventory[name].third_party]
         peers = {name: self.get_running_keys(name) for name in names}
         # Nothing shows the keys of a peer that has left the plan.
         if running := view.nodes.get(node.name):

@@ -1,0 +1,66 @@
+"""The parts of a daemon's configuration that concern its third-party parents and clients."""
+
+from collections import defaultdict
+
+from .classes import Classes, Table
+from .inventory import Node
+from .plan import Plan
+
+
+def index_third_party_radios(plan: Plan) -> dict[str, list[Node]]:
+    """Returns the third-party radios by the name of each parent."""
+    radios = defaultdict(list)
+    for node in plan.third_party_radios.values():
+        for name in node.parents:
+            radios[name].append(node)
+    return dict(radios)
+
+
+def build_grandmaster_keys(classes: Classes, grandmaster: Node) -> Table:
+    """Returns the keys of a `[[parent]]` that declare the third party `grandmaster`."""
+    settings = grandmaster.settings.third_party
+    declared = classes.get_oscillator_limits(grandmaster) | {
+        "max_error_ns": classes.get_reference_error_ns(grandmaster),
+        "max_steering_ppb": classes.get_max_steering_ppb(grandmaster),
+        "no_synctree_ancestor": True,  # Its row has no parents.
+    }
+    declared |= {
+        key: settings[key] for key in ("timescale", "holdover_budget_ns") if key in settings
+    }
+    table: Table = {"third_party": declared}
+    if classes.document["authentication"]:
+        table["authentication"] = settings["authentication"]
+    return table
+
+
+def get_keys(radio: Node) -> Table | bool:
+    return radio.settings.third_party.get("authentication", False)
+
+
+def add_unicast_keys(config: Table, radios: list[Node]) -> None:
+    tables: dict[str, Table] = {}
+    for radio in radios:
+        table: Table = {"clients": [], "authentication": get_keys(radio)}
+        tables.setdefault(repr(get_keys(radio)), table)["clients"].append(radio.address)
+    networks = [*config["authentication"].get("network", ()), *tables.values()]
+    config["authentication"] = config["authentication"] | {"network": networks}
+
+
+def add_ethernet_ports(config: Table, radios: list[Node]) -> None:
+    """A port that the settings define stays as it is."""
+    ports = list(config.get("ethernet_port", ()))
+    for radio in radios:
+        if not any(port.get("interface") == radio.parent_interface for port in ports):
+            ports.append({"interface": radio.parent_interface, "role": "server"})
+            if keys := get_keys(radio):
+                ports[-1]["authentication"] = keys
+    config["ethernet_port"] = ports
+
+
+def add_third_party_radios(config: Table, radios: list[Node]) -> None:
+    """Replaces members of `config`, and changes none of its tables."""
+    unicast_radios = [radio for radio in radios if not radio.parent_interface]
+    if unicast_radios and "authentication" in config:
+        add_unicast_keys(config, unicast_radios)
+    if len(unicast_radios) < len(radios):
+        add_ethernet_ports(config, [radio for radio in radios if radio.parent_interface])
