@@ -41,6 +41,11 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
       .add_option("--peers", arguments.peer_file_path,
                   "File that assigns ptp4l or chronyd to nodes")
       ->type_name("FILE");
+  command
+      .add_option("--monitor-port", arguments.monitor_port,
+                  "Export the servers' metrics from this port on, and write the fleet's inputs")
+      ->type_name("N")
+      ->transform(make_range_validator(1, 65'535));
   CLI::Option* const hosts =
       command.add_option("--hosts", arguments.hosts, "Spread the nodes over these hosts")
           ->type_name("ADDRESS:PORT,...");
@@ -49,6 +54,12 @@ void add_run_options(CLI::App& command, RunArguments& arguments) {
           ->type_name("N")
           ->transform(make_range_validator<int>(0, kMaxHostCount - 1))
           ->needs(hosts));
+  command
+      .add_option("--host-share-percent", arguments.host_share_percent,
+                  "Scale this host's measured speed, and so its load (default: 100)")
+      ->type_name("N")
+      ->transform(make_range_validator(0, 100))
+      ->needs(hosts);
   command
       .add_option("--host-timeout-s", arguments.host_timeout_s,
                   "Time for the other hosts to connect (default: 60)")

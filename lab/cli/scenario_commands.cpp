@@ -8,6 +8,7 @@
 #include "lab/oracle/liveness_oracle.hpp"
 #include "lab/report/progress_display.hpp"
 #include "lab/report/report.hpp"
+#include "lab/runner/fleet_export.hpp"
 #include "lab/runner/live_run.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
 
@@ -51,7 +52,8 @@ void create_writable_directory(const std::filesystem::path& directory) {
 /// other options.
 void prepare_output_directory(const std::filesystem::path& directory) {
   create_writable_directory(directory);
-  for (const char* name : {"report.json", "report.html", "trace.csv", "nodes.log"}) {
+  for (const char* name :
+       {"report.json", "report.html", "trace.csv", "nodes.log", kFleetInventoryName}) {
     const std::filesystem::path path = directory / name;
     if (unlink(path.c_str()) != 0 && errno != ENOENT) {
       throw InputError(fmt::format("cannot replace {:?}: {}", path.string(),
@@ -81,8 +83,10 @@ int execute_run(const ScenarioArguments& arguments, const RunArguments& run_argu
                          .trace_patterns = arguments.trace_patterns,
                          .show_progress = !arguments.quiet,
                          .host_index = run_arguments.host_index,
+                         .host_share_percent = run_arguments.host_share_percent,
                          .host_timeout = from_seconds(run_arguments.host_timeout_s),
-                         .clock_skew = from_seconds(run_arguments.clock_skew_ms / 1e3)};
+                         .clock_skew = from_seconds(run_arguments.clock_skew_ms / 1e3),
+                         .monitor_port = run_arguments.monitor_port};
   if (run_arguments.hosts) options.hosts = parse_host_list(*run_arguments.hosts);
   if (options.host_index >= options.count_hosts()) {
     throw InputError(fmt::format("--host-index must be below the {} entries of --hosts, got {}",
@@ -94,6 +98,7 @@ int execute_run(const ScenarioArguments& arguments, const RunArguments& run_argu
   add_vendor_peers(scenario, options.peers);
   for (const auto& [node, peer] : options.peers) scenario.nodes[node].lock_required = false;
   check_live_limits(scenario, options.count_hosts());
+  if (options.monitor_port) check_monitor_port(scenario, *options.monitor_port);
   // Hosts may share the directory, and a late one must not remove the first host's report.
   (options.host_index == 0 ? prepare_output_directory
                            : create_writable_directory)(arguments.output_directory);

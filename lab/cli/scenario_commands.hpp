@@ -25,6 +25,8 @@ struct RunArguments {
   std::optional<std::string> peer_file_path;
   std::optional<std::string> hosts;
   std::uint32_t host_index = 0;
+  std::uint32_t host_share_percent = 100;
+  std::optional<std::uint16_t> monitor_port;
   double host_timeout_s = 60;
   double clock_skew_ms = 0;
 };

@@ -56,15 +56,19 @@ void Gateway::collect_frames(PacketChannel& channel) {
     latency_window_end_ = now + kLatencyWindow;
     statistics_.add_window(std::exchange(window_latencies_, {}));
   }
-  if (now >= status_time_) queue_statuses(now, channel);
+  queue_statuses(now, channel);
 }
 
 void Gateway::queue_statuses(ScenarioTime now, PacketChannel& channel) {
-  status_time_ = now + kStatusInterval;
+  // The hosts take turns, because a write to each of them at once would hold back the packets.
+  const std::uint64_t due_count = std::max(now, ScenarioTime{}) * peers_.size() / kStatusInterval;
+  if (status_count_ >= due_count) return;
+  if (due_count > peers_.size()) status_count_ = std::max(status_count_, due_count - peers_.size());
   statistics_.cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
   statistics_.retransmission_count = channel.get_retransmission_count();
   Status status{.time = now, .clock_skew = clock_skew_, .progress = checker_.get_progress()};
-  for (HostIndex host = 0; host < peers_.size(); ++host) {
+  for (; status_count_ < due_count; ++status_count_) {
+    const auto host = static_cast<HostIndex>((own_index_ + status_count_) % peers_.size());
     if (host == own_index_) continue;
     status.min_delay = peers_[host].min_delay;
     status.packet_count = peers_[host].sent_count;

@@ -65,7 +65,7 @@ class Gateway {
   DatagramReader reader_;
   std::vector<Peer> peers_;
   mutable std::mutex progress_mutex_;
-  ScenarioTime status_time_{};
+  std::uint64_t status_count_ = 0;  ///< Turns of the hosts so far.
   ScenarioTime skew_window_end_ = kBootDuration;
   ScenarioTime latency_window_end_ = kBootDuration + kLatencyWindow;
   LatencyHistogram window_latencies_;

@@ -157,7 +157,7 @@ class Handshake {
     // A host that was restarted meanwhile replaces its connection.
     if (index == hello_.host_index) return;
     connections_[index] = std::move(connection);
-    capacities_[index] = std::max(hello.capacity, 1U);
+    capacities_[index] = hello.capacity;
   }
 
   const std::vector<HostAddress>& hosts_;

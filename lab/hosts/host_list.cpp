@@ -53,6 +53,12 @@ bool HostAddress::is_equal(const sockaddr_storage& other) const {
   return std::memcmp(&storage, &other, size) == 0;
 }
 
+std::string HostAddress::format_numeric_address() const {
+  std::array<char, NI_MAXHOST> buffer{};
+  ::getnameinfo(get_address(), size, buffer.data(), buffer.size(), nullptr, 0, NI_NUMERICHOST);
+  return buffer.data();
+}
+
 std::vector<HostAddress> parse_host_list(const std::string& text) {
   std::vector<std::string> entries;
   boost::split(entries, text, [](char character) { return character == ','; });

@@ -23,6 +23,8 @@ struct HostAddress {
     return reinterpret_cast<const sockaddr*>(&storage);
   }
   [[nodiscard]] bool is_equal(const sockaddr_storage& other) const;
+  /// Without the port.
+  [[nodiscard]] std::string format_numeric_address() const;
 };
 
 /// Parses "ADDRESS:PORT,...", where an address is IPv4, IPv6 in brackets or a host name. Throws

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/resource.h>
 
 #include "lab/model/byte_archive.hpp"
 #include "lab/report/report.hpp"
@@ -10,8 +11,12 @@
 namespace synctree::lab {
 namespace {
 
-/// Packets wait this long for others to share their write.
 constexpr Duration kPollInterval = 1ms;
+/// Packets wait this long for others to share their write.
+constexpr Duration kPacketInterval = 2ms;
+/// While packets cross, the connections carry only keep-alives and the end of the run.
+constexpr Duration kQuietConnectionInterval = 20ms;
+constexpr int kHighestPriority = -20;
 /// Limits a host to 10,000 writes a second, however many hosts there are.
 constexpr Duration kMinTimePerWrite = 100us;
 constexpr Duration kKeepAliveInterval = 1s;
@@ -96,9 +101,17 @@ void HostMesh::close_connections(const RunExit& exit) {
 }
 
 void HostMesh::serve_connections(const std::stop_token& stop_token) {
-  for (; !stop_token.stop_requested(); std::this_thread::sleep_for(kPollInterval)) {
+  // At a node's priority, this thread falls behind on a saturated host. Its late packets unlock the
+  // nodes, which then send more. Without CAP_SYS_NICE, the call has no effect.
+  ::setpriority(PRIO_PROCESS, ::gettid(), kHighestPriority);
+  MonotonicTime connection_poll_time{};
+  for (Duration interval{}; !stop_token.stop_requested(); std::this_thread::sleep_for(interval)) {
     const std::scoped_lock lock(mutex_);
     exchange_packets();
+    interval = gateway_ != nullptr ? kPacketInterval : kPollInterval;
+    const MonotonicTime now = read_monotonic_time();
+    if (gateway_ != nullptr && now < connection_poll_time) continue;
+    connection_poll_time = now + kQuietConnectionInterval;
     receive_frames();
     send_frames();
   }

@@ -5,9 +5,24 @@
 
 namespace synctree::lab {
 
-HostedRadio::HostedRadio(const EventLoop& host_loop, const DaemonConfig& config) {
+HostedRadio::State::State(const EventLoop& host_loop, DaemonConfig& config, bool sends_reports)
+    : loop(host_loop.create_nested_loop()),
+      report_service(sends_reports ? create_report_service(config) : nullptr),
+      runtime(loop, config.runtime, config.node, [this](const NodeEvent& /*event*/) {
+        if (report_service) report_service->request_update();
+      }) {}
+
+std::unique_ptr<ReportService> HostedRadio::State::create_report_service(DaemonConfig& config) {
+  return std::make_unique<ReportService>(
+      loop, config.node, [this, &config](ReportPublisher& publisher, MonotonicTime now) {
+        publisher.update_report(now, config, runtime.get_status(), runtime.get_counters(), {});
+      });
+}
+
+HostedRadio::HostedRadio(const EventLoop& host_loop, DaemonConfig config, bool sends_reports) {
+  if (sends_reports) config_ = std::make_unique<DaemonConfig>(config);
   const Arena::Scope scope(*arena_);
-  state_ = std::make_unique<State>(host_loop, config);
+  state_ = std::make_unique<State>(host_loop, config_ ? *config_ : config, sends_reports);
   page_ = &state_->runtime.get_page_writer().get_page();
 }
 

@@ -10,6 +10,7 @@
 #include "daemon/config/daemon_config.hpp"
 #include "daemon/daemon.hpp"
 #include "lab/radio_host/hosted_radio.hpp"
+#include "lab/runner/process_plan.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
@@ -21,6 +22,8 @@ constexpr double kMinTickRateHz = 16;
 
 class RadioHost {
  public:
+  explicit RadioHost(bool sends_reports) : sends_reports_(sends_reports) {}
+
   /// Returns at the end of standard input.
   void run_radios() {
     loop_.watch_descriptor(STDIN_FILENO, [this] { read_config_paths(); });
@@ -44,7 +47,7 @@ class RadioHost {
       } else {
         loop_.set_min_wake_interval(
             from_seconds(1 / (kWakeUpsPerTick * std::max(config.node.rate_hz, kMinTickRateHz))));
-        radios_.emplace_back(loop_, config);
+        radios_.emplace_back(loop_, config, sends_reports_);
         timer_.set_deadline(read_monotonic_time());
       }
     }
@@ -60,6 +63,7 @@ class RadioHost {
     timer_.set_deadline(next_deadline);
   }
 
+  bool sends_reports_;
   EventLoop loop_;
   Timer timer_{loop_, [this] { run_due_radios(); }};
   std::vector<HostedRadio> radios_;
@@ -78,9 +82,10 @@ void raise_descriptor_limit() {
 }  // namespace
 }  // namespace synctree::lab
 
-int main() try {
+int main(int argument_count, char** arguments) try {
   synctree::lab::raise_descriptor_limit();
-  synctree::lab::RadioHost().run_radios();
+  synctree::lab::RadioHost(argument_count > 1 && arguments[1] == synctree::lab::kSendReportsOption)
+      .run_radios();
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "synctree-radio-host: {}\n", error.what());

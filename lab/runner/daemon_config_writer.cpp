@@ -94,7 +94,7 @@ std::string format_sa_file(const Scenario& scenario) {
 
 std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
                                  const AddressPlan& addresses, const PeerPlan& peers,
-                                 Duration poll_interval, ScenarioTime start_time,
+                                 const ServerSettings& servers, ScenarioTime start_time,
                                  ScenarioTime time) {
   NodeConfig config = make_edited_config(scenario, node, start_time, time);
   if (scenario.commissioned) commission_peer_links(scenario, node, peers, config.parents);
@@ -142,10 +142,11 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     document.insert("output", std::move(output));
   }
   if (config.role != Role::kRadio) {
-    document.insert("server", toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},
-                                          {"relay_networks", toml::array{"127.0.0.0/8"}},
-                                          {"poll_interval_ms", to_seconds(poll_interval) * 1e3},
-                                          {"max_clients", config.server.max_clients}});
+    document.insert("server",
+                    toml::table{{"allowed_networks", toml::array{"127.0.0.0/8"}},
+                                {"relay_networks", toml::array{"127.0.0.0/8"}},
+                                {"poll_interval_ms", to_seconds(servers.poll_interval) * 1e3},
+                                {"max_clients", config.server.max_clients}});
     if (const double rate_hz = config.server.max_exchange_rate_hz; std::isfinite(rate_hz))
       document["server"].as_table()->insert("max_exchange_rate_hz", rate_hz);
   }
@@ -163,6 +164,9 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
   if (const auto port = scenario.metrics_port) {
     const std::string address = format_address(addresses.make_endpoint(node).address);
     document.insert("metrics", toml::table{{"address", address}, {"port", *port}});
+  } else if (servers.metrics_endpoints.contains(node)) {
+    const MetricsEndpoint& endpoint = servers.metrics_endpoints.at(node);
+    document.insert("metrics", toml::table{{"address", endpoint.address}, {"port", endpoint.port}});
   }
   std::ostringstream text;
   text << document << '\n';

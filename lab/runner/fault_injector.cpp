@@ -149,10 +149,9 @@ void FaultInjector::write_edited_config(const Transition& transition) {
   // The daemon may still be reading the file for an earlier signal.
   const std::filesystem::path path = context_.directory.get_node_directory(node) / kConfigFileName;
   const std::filesystem::path new_path = path.string() + ".new";
-  write_file(new_path,
-             format_daemon_config(scenario, node, context_.state.get_run_settings().addresses,
-                                  context_.peers, context_.poll_interval, start_times_[node],
-                                  transition.time));
+  write_file(new_path, format_daemon_config(
+                           scenario, node, context_.state.get_run_settings().addresses,
+                           context_.peers, context_.servers, start_times_[node], transition.time));
   rename(new_path, path);
 }
 

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "lab/runner/process_plan.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -35,6 +36,17 @@ std::vector<NodeIndex> sort_by_preferred_parent(const Scenario& scenario) {
 }
 
 }  // namespace
+
+std::vector<std::uint32_t> limit_capacities(std::vector<std::uint32_t> capacities) {
+  std::vector<std::uint32_t> sorted = capacities;
+  std::erase(sorted, 0);
+  if (sorted.empty()) throw InputError("--host-share-percent must be positive on some host");
+  std::ranges::sort(sorted);
+  for (std::uint32_t& capacity : capacities) {
+    capacity = std::min(capacity, sorted[sorted.size() / 2]);
+  }
+  return capacities;
+}
 
 std::vector<HostIndex> assign_hosts(const Scenario& scenario,
                                     std::span<const std::uint32_t> capacities) {

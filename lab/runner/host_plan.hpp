@@ -8,7 +8,11 @@
 
 namespace synctree::lab {
 
-/// Returns the host of each node. Hosts get loads in proportion to their positive `capacities`, and
+/// Lowers each of `capacities` to the median of the positive ones, because a host that was fast for
+/// a second need not stay so. Throws `InputError` if none is positive.
+[[nodiscard]] std::vector<std::uint32_t> limit_capacities(std::vector<std::uint32_t> capacities);
+
+/// Returns the host of each node. Hosts get loads in proportion to their `capacities`, and
 /// consecutive parts of the tree of preferred parents, so that few packets cross. A host may get no
 /// node.
 [[nodiscard]] std::vector<HostIndex> assign_hosts(const Scenario& scenario,

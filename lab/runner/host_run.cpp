@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "lab/model/byte_archive.hpp"
 #include "lab/report/progress_display.hpp"
 #include "lab/runner/address_block.hpp"
 #include "lab/runner/fault_injector.hpp"
 #include "lab/runner/host_plan.hpp"
 #include "lab/runner/signal_guard.hpp"
 #include "lab/shared_state/true_time.hpp"
+#include "util/input_file.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -52,13 +54,26 @@ class Supervisor {
   /// Returns on all hosts at about the same time.
   void wait_for_other_hosts() {
     const auto wait_for_message = [this](HostIndex host) {
-      while (!run_.mesh.take_message(host)) wait_and_check_processes(1ms);
+      for (;; wait_and_check_processes(1ms)) {
+        if (auto message = run_.mesh.take_message(host)) return std::move(message->payload);
+      }
     };
+    const auto first_address =
+        serialize_values(context_.state.get_run_settings().addresses.first_address);
     if (run_.options.host_index != 0) {
-      run_.mesh.send_message(0, FrameType::kReady);
-      return wait_for_message(0);
+      run_.mesh.send_message(0, FrameType::kReady, first_address);
+      wait_for_message(0);
+      return;
     }
-    for (HostIndex host = 1; host < run_.options.count_hosts(); ++host) wait_for_message(host);
+    for (HostIndex host = 1; host < run_.options.count_hosts(); ++host) {
+      // The monitoring identifies a radio by the address under which its parents know it.
+      if (wait_for_message(host) != first_address && run_.options.monitor_port) {
+        throw InputError(fmt::format(
+            "--monitor-port requires the same loopback addresses on {}; give each host its own "
+            "machine or network namespace, without another live run",
+            describe_host(run_.options.hosts, host)));
+      }
+    }
     for (HostIndex host = 1; host < run_.options.count_hosts(); ++host) {
       run_.mesh.send_message(host, FrameType::kStart);
     }
@@ -140,10 +155,18 @@ LabHealth run_host_nodes(const HostRun& run) {
   run.mesh.start_thread();
   const std::vector<NodeIndex> nodes = list_host_nodes(run.node_hosts, options.host_index);
   const HostResources resources = read_host_resources();
-  const Duration poll_interval = plan_poll_interval(scenario, nodes, resources.core_count);
+  ServerSettings servers{plan_poll_interval(scenario, nodes, resources.core_count)};
+  if (options.monitor_port) {
+    servers.metrics_endpoints = plan_metrics_endpoints(
+        scenario, *options.monitor_port, addresses.get_plan(), options.hosts, run.node_hosts);
+    if (options.host_index == 0) {
+      write_fleet_inputs(scenario, addresses.get_plan(), servers.metrics_endpoints,
+                         options.output_directory);
+    }
+  }
   std::vector<NodeProgram> programs =
       prepare_node_programs(scenario, plan_processes(scenario, nodes, resources),
-                            addresses.get_plan(), directory, options.peers, poll_interval);
+                            addresses.get_plan(), directory, options.peers, servers);
   SharedState state(directory.get_shared_state_path(), scenario, addresses.get_plan(),
                     list_node_settings(scenario, programs, options.peers));
   if (options.show_progress) {
@@ -152,8 +175,7 @@ LabHealth run_host_nodes(const HostRun& run) {
   }
   ProcessTable processes(scenario, directory, std::move(programs),
                          options.output_directory / "logs");
-  const RunContext context{scenario,      directory, state,        run.checker,
-                           options.peers, nodes,     poll_interval};
+  const RunContext context{scenario, directory, state, run.checker, options.peers, nodes, servers};
   Supervisor supervisor(run, context, processes, signals);
   supervisor.spawn_initial_nodes();
   run.phases.end_phase("prepare");

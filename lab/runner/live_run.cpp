@@ -23,7 +23,8 @@ RunIdentity identify_run(const Scenario& scenario, const LiveRunOptions& options
   for (const std::filesystem::path& path : list_lab_programs()) {
     programs += read_input_file(path, std::size_t{1} << 31);
   }
-  std::string settings = fmt::format("{}", options.trace_patterns);
+  std::string settings =
+      fmt::format("{} {}", options.trace_patterns, options.monitor_port.value_or(0));
   for (const HostAddress& host : options.hosts) settings += fmt::format("{:?}", host.text);
   for (const auto& [node, peer] : options.peers) {
     settings += fmt::format("{} {} {:?} {:?}", node, fmt::underlying(peer.program), peer.settings,
@@ -78,8 +79,9 @@ class LiveRun {
     try {
       ConnectedHosts hosts = connect_hosts(
           options_.hosts, options_.host_index, identify_run(scenario_, options_),
-          measure_host_capacity(scenario_, options_.count_hosts()), options_.host_timeout);
-      node_hosts_ = plan_hosts(scenario_, hosts.capacities);
+          measure_host_capacity(scenario_, options_.count_hosts()) * options_.host_share_percent,
+          options_.host_timeout);
+      node_hosts_ = plan_hosts(scenario_, limit_capacities(hosts.capacities));
       mesh_ = std::make_unique<HostMesh>(options_.hosts, options_.host_index,
                                          std::move(hosts.connections));
       mesh_->open_channel();

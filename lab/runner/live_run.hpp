@@ -21,8 +21,11 @@ struct LiveRunOptions {
   PeerPlan peers;                  ///< Their nodes must not have `lock_required`.
   std::vector<HostAddress> hosts;  ///< Empty without `--hosts`.
   HostIndex host_index = 0;
-  Duration host_timeout{};  ///< For the other hosts to connect.
-  Duration clock_skew{};    ///< Puts this host's true time ahead, to test the lab.
+  std::uint32_t host_share_percent = 100;  ///< Scales this host's capacity.
+  Duration host_timeout{};                 ///< For the other hosts to connect.
+  Duration clock_skew{};                   ///< Puts this host's true time ahead, to test the lab.
+  /// The first port of the servers' metrics. Must pass `check_monitor_port`.
+  std::optional<std::uint16_t> monitor_port;
 
   [[nodiscard]] std::size_t count_hosts() const { return std::max<std::size_t>(hosts.size(), 1); }
 };

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "lab/runner/daemon_config_writer.hpp"
 #include "lab/runner/peer_programs.hpp"
 #include "util/file_writer.hpp"
 #include "util/input_file.hpp"
@@ -61,7 +60,7 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
                                                std::vector<PlannedProcess> processes,
                                                const AddressPlan& addresses,
                                                const RunDirectory& directory, const PeerPlan& peers,
-                                               Duration poll_interval) {
+                                               const ServerSettings& servers) {
   reject_simulation_keys(scenario);
   if (scenario.authentication) {
     const std::filesystem::path sa_path = directory.get_path() / kSaFileName;
@@ -88,12 +87,14 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
       }
       config_path = directory.get_node_directory(node) / kConfigFileName;
       std::filesystem::create_directory(config_path.parent_path());
-      write_file(config_path,
-                 format_daemon_config(scenario, node, addresses, peers, poll_interval));
+      write_file(config_path, format_daemon_config(scenario, node, addresses, peers, servers));
     }
     Command command{{prefix / kDaemonPath, "--config", config_path},
                     build_environment(directory, process.nodes.front())};
-    if (process.is_radio_host) command.arguments = {prefix / kRadioHostPath};
+    if (process.is_radio_host) {
+      command.arguments = {prefix / kRadioHostPath};
+      if (!servers.metrics_endpoints.empty()) command.arguments.emplace_back(kSendReportsOption);
+    }
     const bool is_steered = scenario.has_steered_phc(process.nodes.front());
     programs.push_back({std::move(process), std::move(command),
                         is_steered ? SteerableClock::kHardwareClock : SteerableClock::kNone});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/runner/child_process.hpp"
+#include "lab/runner/daemon_config_writer.hpp"
 #include "lab/runner/peer_plan.hpp"
 #include "lab/runner/process_plan.hpp"
 #include "lab/runner/run_directory.hpp"
@@ -26,7 +27,7 @@ struct NodeProgram {
 /// cannot be written or the device library is missing.
 [[nodiscard]] std::vector<NodeProgram> prepare_node_programs(
     const Scenario& scenario, std::vector<PlannedProcess> processes, const AddressPlan& addresses,
-    const RunDirectory& directory, const PeerPlan& peers, Duration poll_interval);
+    const RunDirectory& directory, const PeerPlan& peers, const ServerSettings& servers);
 
 /// Returns the settings of the device, by node index. A node without a program is on another host.
 [[nodiscard]] std::vector<NodeSettings> list_node_settings(const Scenario& scenario,

@@ -17,20 +17,32 @@ constexpr double kMaxHostExchangesPerSecond = kMaxRadiosPerHost * 16;
 
 /// At about 40 us each, these take 3% of a core.
 constexpr double kServerPollsPerCoreSecond = 800;
+/// From this share of the cores on, a wake-up finds cold caches and costs twice as much.
+constexpr double kMinLoadShareForSlowPolls = 0.125;
 
 // CPU time for each exchange with the active parent, its server and the standbys included. See
 // journal/live-capacity.md.
 constexpr Duration kRelayExchangeCost = 250us;
 constexpr Duration kHostedRadioExchangeCost = 45us;
-constexpr Duration kOwnProcessExchangeCost = 90us;  ///< In addition, for the wake-up of a daemon.
+constexpr Duration kOwnProcessExchangeCost = 170us;  ///< In addition, for the wake-up of a daemon.
 /// Radio daemons may raise the estimated load to this share of the cores.
 constexpr double kTargetLoadShare = 0.6;
-/// The lower limit is for radios with faults. The upper one limits memory and the start-up time.
+/// The upper limit is for memory and the start-up time.
 constexpr Interval kRadioProcessesPerCore{32, 128};
+/// Beside radio hosts, the daemons of radios with faults add about 2% of the cores to the load that
+/// `assign_hosts` balances. See journal/nation-live.md.
+constexpr std::size_t kFaultedProcessesPerCore = 8;
+constexpr std::size_t kMinFaultedProcessLimit = 64;
 
 std::size_t count_radios(const Scenario& scenario, std::span<const NodeIndex> nodes) {
   return std::ranges::count(nodes, Role::kRadio,
                             [&](NodeIndex node) { return scenario.nodes[node].role; });
+}
+
+double estimate_core_count(const Scenario& scenario, std::span<const NodeIndex> nodes) {
+  Duration load{};
+  for (const NodeIndex node : nodes) load += estimate_node_load(scenario, node);
+  return to_seconds(load);
 }
 
 std::size_t compute_radio_host_size(const Scenario& scenario, const HostResources& resources) {
@@ -43,8 +55,7 @@ std::size_t compute_radio_host_size(const Scenario& scenario, const HostResource
 
 std::size_t compute_radio_process_limit(const Scenario& scenario, std::span<const NodeIndex> nodes,
                                         std::uint32_t core_count) {
-  double hosted_load = 0;
-  for (const NodeIndex node : nodes) hosted_load += to_seconds(estimate_node_load(scenario, node));
+  const double hosted_load = estimate_core_count(scenario, nodes);
   const double process_load = scenario.radio_rate_hz * to_seconds(kOwnProcessExchangeCost);
   const double spare_share = kTargetLoadShare - hosted_load / core_count;
   return static_cast<std::size_t>(core_count *
@@ -107,10 +118,12 @@ std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
       compute_radio_process_limit(scenario, nodes, resources.core_count));
   const std::size_t radio_count = count_radios(scenario, nodes);
   const std::size_t faulted_count = radio_count - radio_groups[{}].size();
+  const std::size_t faulted_limit = scenario.max_radio_processes.value_or(
+      std::max(kMinFaultedProcessLimit, kFaultedProcessesPerCore * resources.core_count));
   const std::size_t host_size = compute_radio_host_size(scenario, resources);
   for (const auto& [schedule, radios] : radio_groups) {
-    const bool shares_hosts =
-        !scenario.steer_phc && (schedule.empty() ? radio_count : faulted_count) > limit;
+    const bool shares_hosts = !scenario.steer_phc && radio_count > limit &&
+                              (schedule.empty() || faulted_count > faulted_limit);
     for (std::size_t index = 0; index < radios.size(); ++index) {
       if (!shares_hosts || index % host_size == 0) processes.push_back({{}, shares_hosts});
       processes.back().nodes.push_back(radios[index]);
@@ -125,7 +138,10 @@ Duration plan_poll_interval(const Scenario& scenario, std::span<const NodeIndex>
   // A radio must get its reply well before its next request, and a relay must keep its own rate.
   const double max_interval_s =
       std::min(0.25 / scenario.radio_rate_hz, 0.5 / scenario.relay_rate_hz);
-  const double interval_s = server_count / (core_count * kServerPollsPerCoreSecond);
+  const bool is_loaded =
+      estimate_core_count(scenario, nodes) >= std::max(1.0, kMinLoadShareForSlowPolls * core_count);
+  const double interval_s =
+      is_loaded ? max_interval_s : server_count / (core_count * kServerPollsPerCoreSecond);
   return std::max(from_seconds(std::min(interval_s, max_interval_s)),
                   RuntimeConfig{}.poll_interval);
 }

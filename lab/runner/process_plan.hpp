@@ -8,6 +8,8 @@
 namespace synctree::lab {
 
 inline constexpr std::size_t kMaxRadiosPerHost = 500;
+/// Makes the radios of a radio host report to their parents, as daemons do.
+inline constexpr std::string_view kSendReportsOption = "--send-reports";
 
 struct PlannedProcess {
   std::vector<NodeIndex> nodes;  ///< Ascending. They crash, pause and restart together.
@@ -29,14 +31,15 @@ struct HostResources {
 
 /// Each of `nodes` has its own process while the radios are within `max_radio_processes`, whose
 /// default is what the host can run with slack. Past that, radios share hosts, except those that a
-/// crash or pause names. If those exceed the limit too, they share hosts with radios that have the
-/// same transitions.
+/// crash or pause names. If those exceed a limit whose default is lower, they share hosts with
+/// radios that have the same transitions.
 /// A radio for which `requires_daemon` holds, or that has Ethernet ports, never shares a host.
 [[nodiscard]] std::vector<PlannedProcess> plan_processes(const Scenario& scenario,
                                                          std::span<const NodeIndex> nodes,
                                                          const HostResources& resources);
 
-/// Returns the servers' `poll_interval`: the daemon's default, unless many servers share each core.
+/// Returns the servers' `poll_interval`: the daemon's default, unless many servers share each core
+/// or the host has a large load.
 [[nodiscard]] Duration plan_poll_interval(const Scenario& scenario,
                                           std::span<const NodeIndex> nodes,
                                           std::uint32_t core_count);

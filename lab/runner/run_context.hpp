@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/checker/checker.hpp"
+#include "lab/runner/daemon_config_writer.hpp"
 #include "lab/runner/peer_plan.hpp"
 #include "lab/runner/run_directory.hpp"
 #include "lab/shared_state/shared_state.hpp"
@@ -15,7 +16,7 @@ struct RunContext {
   Checker& checker;
   const PeerPlan& peers;
   std::span<const NodeIndex> nodes;  ///< Those of this host, ascending.
-  Duration poll_interval{};          ///< Of the servers.
+  const ServerSettings& servers;
 };
 
 }  // namespace synctree::lab

@@ -33,6 +33,17 @@ TEST(HostPlan, GivesASlowHostLess) {
   EXPECT_NEAR(list_host_nodes(hosts, 1).size(), 100, 5);
 }
 
+TEST(HostPlan, GivesAFastHostNoMoreThanTheMedianOne) {
+  EXPECT_THAT(limit_capacities({0, 0, 900, 100, 400}), testing::ElementsAre(0, 0, 400, 100, 400));
+  EXPECT_THROW(std::ignore = limit_capacities({0, 0}), InputError);
+}
+
+TEST(HostPlan, GivesAHostWithoutCapacityNoNode) {
+  const Scenario scenario = TestScenario{.settings = "radio_scale = 1000"}.parse_text();
+  const std::vector<HostIndex> hosts = assign_hosts(scenario, std::array{0U, 1U, 0U, 1U, 0U});
+  EXPECT_THAT(std::set(hosts.begin(), hosts.end()), testing::ElementsAre(1, 3));
+}
+
 TEST(HostPlan, AssignsRelaysThatPreferEachOther) {
   Scenario scenario = TestScenario{}.parse_text();
   for (const NodeIndex node : {kFirstRelayNode, kSecondRelayNode}) {

@@ -28,7 +28,7 @@ TEST(DaemonConfig, TellsTheDaemonWhatTheSimulatorTellsItsNode) {
   for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
     const NodeConfig expected = make_node_config(scenario, node, {});
     const NodeConfig actual =
-        parse_config(format_daemon_config(scenario, node, {}, {}, 4ms), "/node/synctreed.toml")
+        parse_config(format_daemon_config(scenario, node, {}, {}, {4ms}), "/node/synctreed.toml")
             .node;
     EXPECT_EQ(actual.role, expected.role);
     EXPECT_EQ(actual.port.identity, expected.port.identity);
@@ -48,9 +48,10 @@ TEST(DaemonConfig, CommissionsALinkToAPeerWithoutPadding) {
                    .link = "floor_ns = 5000\nns_per_byte = 8\ndeclared.max_asymmetry_ns = 30"}
           .parse_text();
   const PeerPlan peers{{kFirstRelayNode, Peer{}}};
-  const NodeConfig config = parse_config(format_daemon_config(scenario, kRadioNode, {}, peers, 4ms),
-                                         "/node/synctreed.toml")
-                                .node;
+  const NodeConfig config =
+      parse_config(format_daemon_config(scenario, kRadioNode, {}, peers, {4ms}),
+                   "/node/synctreed.toml")
+          .node;
   EXPECT_EQ(config.parents[0].path.min_round_trip_ns, 9950);
   EXPECT_GT(config.parents[1].path.min_round_trip_ns, 10'000);
 }

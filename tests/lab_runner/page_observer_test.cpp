@@ -75,7 +75,8 @@ class PowerCycleTest : public testing::Test {
                      std::vector<NodeSettings>(scenario_.nodes.size())};
   Checker checker_{scenario_, {}};
   PeerPlan peers_;
-  RunContext context_{scenario_, directory_, state_, checker_, peers_};
+  ServerSettings servers_;
+  RunContext context_{scenario_, directory_, state_, checker_, peers_, {}, servers_};
   PageObserver observer_{context_, kRadioNode};
   Oscillator oscillator_{describe_oscillator(scenario_, kRadioNode)};
   WritablePageMapping page_;

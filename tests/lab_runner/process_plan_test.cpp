@@ -68,11 +68,27 @@ TEST(ProcessPlan, HostsShrinkToTheLimitOnOpenFiles) {
 TEST(ProcessPlan, PollIntervalGrowsWithServersPerCoreWithinTheExchangePeriods) {
   Scenario scenario = TestScenario{}.parse_text();
   EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 2), 4ms);
+  scenario.nodes.resize(81, {.role = Role::kRelay});
+  EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 10), 10ms);
   scenario.nodes.resize(401, {.role = Role::kRelay});
   EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 50), 10ms);
+  scenario.nodes.resize(8000, {.role = Role::kRadio});
+  EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 50), 15'625us);
+  scenario.nodes.resize(401);
   EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 2), 15'625us);
   scenario.radio_rate_hz = 128;
   EXPECT_EQ(plan_poll_interval(scenario, list_nodes(scenario), 2), 4ms);
+}
+
+TEST(ProcessPlan, HundredsOfFaultedRadiosShareHostsIfTheOthersDo) {
+  TestScenario scenario{
+      .settings = "radio_scale = 3400",
+      .events = "{ at_s = 5, action = 'crash', nodes = ['radio-[1-8][0-9][0-9]'] }"};
+  const PlanSummary summary = summarize_plan(scenario, 8);
+  EXPECT_EQ(summary.daemon_count, kServerCount);
+  EXPECT_THAT(summary.host_sizes, ElementsAre(500, 500, 500, 500, 500, 100, 500, 300));
+  scenario.settings = "radio_scale = 1000";
+  EXPECT_EQ(summarize_plan(scenario, 8).daemon_count, kServerCount + 1000);
 }
 
 TEST(ProcessPlan, FaultedRadiosNeverShareAHostWithOthers) {

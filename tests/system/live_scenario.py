@@ -13,7 +13,7 @@ def make_event(at_s, action, node, **keys):
     return dict(at_s=at_s, action=action, nodes=[node], **keys)
 
 
-def write_scenario(directory, asymmetry_ns=0, **keys):
+def write_scenario(directory, asymmetry_ns=0, link_limits=None, **keys):
     """The links are quiet, so every node locks within seconds."""
     jitter = {"model": "exponential", "mean_ns": 300}
     link = {
@@ -21,7 +21,7 @@ def write_scenario(directory, asymmetry_ns=0, **keys):
         "asymmetry_ns": [asymmetry_ns, asymmetry_ns],
         "jitter_down": jitter,
         "jitter_up": jitter,
-        "declared": {"max_asymmetry_ns": 30},
+        "declared": {"max_asymmetry_ns": 30, **(link_limits or {})},
     }
     limits: dict[str, float] = {
         "max_offset_ppb": 1100,

@@ -1,0 +1,13 @@
+# The fleet's monitoring on a live run
+
+**Problem.** The monitoring had met real daemons only in trees of 200 nodes, and 300,000 radios only as mocks. A scenario's `metrics_port` makes every hosted radio
+a whole daemon with a listening thread, which does not fit at 30,000. The other hosted radios sent no reports, and every metrics port was on its own host's loopback.
+
+## Design
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How does Prometheus reach a relay on another host? | The daemon listens on its host's address in `--hosts`, on a port of its own | A proxy in the runner would carry every scrape through the thread that carries the packets, and the scrape would no longer be the real one. Prometheus has one `proxy_url` for each job |
+| Who writes the inventory? | Host 0, after the hosts have exchanged their speeds, because only then is each relay's host known | A fleet command that reads scenarios would repeat the scenario reader and the placement |
+| How do hosted radios report? | The daemon's `ReportService`, on the radio's own timers | A whole daemon for each radio has no arena, and a thread and twelve descriptors |
+| Hosts that share a machine | Refused, unless each has its own network namespace | A server's table names a radio by its address, and such hosts have different loopback blocks. A second translation of addresses in the device would serve only this case |
