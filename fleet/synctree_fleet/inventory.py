@@ -264,6 +264,9 @@ class RowParser:
             )
         return parents, *self.shared_members[key]
 
+    def find_own_port(self, node: Node) -> int | None:
+        return self.node_settings.get(node.name, {}).get("metrics", {}).get("port")
+
     def parse_row(self, line_number: int, cells: list[str]) -> Node:
         """Pads `cells` to more than the header's length."""
         cell_count = len(cells)
@@ -333,7 +336,13 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
             if (other := inventory.setdefault(node.name, node)) is not node:
                 raise ValueError(f"name {node.name!r} duplicates line {other.line_number}")
             for address in {node.address, node.management_address}:
-                if (other := nodes_by_address.setdefault(address, node)) is not node:
+                other = nodes_by_address.setdefault(address, node)
+                # Daemons share a host only on purpose, each with a metrics port of its own.
+                if address != node.address and (port := parser.find_own_port(node)):
+                    first_user = nodes_by_address.setdefault(f"{address} {port}", node)
+                    if address != other.address and parser.find_own_port(other):
+                        other = first_user
+                if other is not node:
                     raise ValueError(f"address {address} duplicates line {other.line_number}")
         except ValueError as error:
             rejected_names.add(cells[header.index("name")])

@@ -131,6 +131,17 @@ def test_bad_cell_is_named(tmp_path, old, new, message):
     assert message in run_plan(tmp_path, INVENTORY.replace(old, new), "", 2).stderr
 
 
+@pytest.mark.parametrize("port, expected_status", [(9001, 0), (9000, 2), (None, 2)])
+def test_nodes_share_a_management_address_only_with_ports_of_their_own(
+    tmp_path, port, expected_status
+):
+    settings = '[settings.node."other.1"]\nmetrics.port = 9000\n'
+    settings += f"[settings.node.gm-a]\nmetrics.port = {port}" if port else ""
+    inventory = INVENTORY.replace("198.51.100.4", "2001:db8::1")
+    errors = run_plan(tmp_path, inventory, settings, expected_status).stderr
+    assert ("duplicates line 2" in errors) == (expected_status == 2)
+
+
 def test_survey_rests_on_the_class_of_its_own_link(network):
     fleet = RecordedFleet(network, INVENTORY)
     fleet.roll_out()
