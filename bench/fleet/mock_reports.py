@@ -69,7 +69,7 @@ def encode_details(config: Table, digest: ConfigDigest, measurements: list[Table
         config.get("domain", 44),
         network["timestamping"] == "software",
         2 if authentication else 0,
-        authentication.get("active_key_id", 0),
+        int(digest.keys.partition(":")[0] or 0),
         *(limits.get(key, math.nan) for key in details.NODE_LIMIT_KEYS),
     )
     keys = [key.split(":") for key in digest.keys.split()]

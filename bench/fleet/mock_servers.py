@@ -14,7 +14,6 @@ from collections.abc import Coroutine, Iterable
 from typing import Any
 
 from synctree_fleet.classes import Table
-from synctree_fleet.config_digest import ConfigDigest
 from synctree_fleet.inventory import Node
 from synctree_fleet.limit_edits import extract_node_limits, extract_path_limits
 from synctree_fleet.network_view import NetworkView
@@ -52,7 +51,7 @@ class MockFleet:
     def __init__(self, plan: Plan, relay_metrics: str = "") -> None:
         """`relay_metrics` is a scrape of a real relay that is locked."""
         self.plan, self.inventory = plan, plan.inventory
-        self.selector = StepSelector(NetworkView(plan))
+        self.selector = StepSelector(NetworkView(plan), starts_migration=True)
         self.clients = self.selector.builder.clients
         lines = [
             item
@@ -81,15 +80,14 @@ class MockFleet:
         self.listeners: dict[str, asyncio.Server] = {}
         self.loop = asyncio.new_event_loop()
 
-    def compute_digest(self, config: Table) -> ConfigDigest:
-        return self.selector.compute_digest(config, self.selector.planned_keys)
-
     def encode_detail_rows(self, nodes: list[Node]) -> dict[str, bytes]:
         rows = {}
         for node in nodes:
             config = self.selector.builder.build_config(node)
             surveys = [draw_survey(node, index) for index in range(len(node.parents))]
-            sections = encode_details(config, self.compute_digest(config), surveys)
+            sections = encode_details(
+                config, self.selector.compute_planned_digest(node, config), surveys
+            )
             rows[node.name] = b"".join(encode_row(node.address, 5000, item) for item in sections)
         return rows
 
@@ -137,7 +135,9 @@ class MockFleet:
         text += format_line("info", 1, role=node.role, parent=parent, reason=reason)
         text += format_line("bound_seconds", self.compute_bound_ns(node) * 1e-9)
         text += format_line("limits_info", 1, **limits)
-        text += format_line("config_info", 1, **self.compute_digest(config)._asdict())
+        text += format_line(
+            "config_info", 1, **self.selector.compute_planned_digest(node, config)._asdict()
+        )
         text += "".join(f"{name}{{{labels}}} {value}\n" for name, labels, value in self.node_lines)
         path_limits = extract_path_limits(config)
         for index, (name, link) in enumerate(zip(node.parents, links)):

@@ -7,6 +7,7 @@ loses its lock. Run it through `./run bench fleet operate`, which gives it its o
 import argparse
 import json
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -22,6 +23,7 @@ from synctree_fleet.installation import PREFIX, SYNCTREECTL
 SYNCTREE_FLEET = PREFIX / "bin/synctree-fleet"
 APPLY_SCRIPT = Path(__file__).resolve().with_name("apply_to_host.sh")
 TIMEOUT_S = 120
+SHARED_KEY_SETTING = "derived_keys = false\n"
 # Software timestamps on a loaded host cannot prove the default budget.
 CLASSES = """timestamping = "kernel"
 phase_budget_ns = 1e6
@@ -53,7 +55,7 @@ class Tree:
         if programs != PREFIX / "bin":
             (self.hosts / "has-released-daemons").touch()
         self.command = shlex.join([str(APPLY_SCRIPT), str(self.hosts)])
-        self.classes, self.host_indices = CLASSES, dict[str, int]()
+        self.classes, self.host_indices = SHARED_KEY_SETTING + CLASSES, dict[str, int]()
         self.parents: dict[str, list[str]] = {"gm-0": [], "gm-1": []}
         self.parents |= {f"relay-core-{index}": ["gm-0", "gm-1"] for index in range(2)}
         for index in range(relay_count):
@@ -110,6 +112,12 @@ class Tree:
         for name in self.parents:
             wait_until(lambda: self.is_redundant(name), f"{name} can use its parents")
 
+    def format_key_file(self, name: str) -> str:
+        if self.classes.startswith(SHARED_KEY_SETTING):
+            return (self.directory / "plan/configs/sa.cfg").read_text()
+        command = [str(SYNCTREE_FLEET), "keys", str(self.directory / "plan"), name]
+        return subprocess.check_output(command, text=True)
+
     def runs_plan(self, name: str) -> bool:
         """Compares the files and the daemon's status with the plan, without the digests."""
         host, configs = self.hosts / name, self.directory / "plan/configs"
@@ -121,10 +129,13 @@ class Tree:
         )
         if "config" not in status:
             expected.pop("limits_edit_time_ms", None)
+        key_text = self.format_key_file(name)
+        key_id = re.findall(r"active_key_id (\d+)", key_text)
         return (
             config == expected
-            and (host / "sa.cfg").read_text() == (configs / "sa.cfg").read_text()
-            and status["active_key_id"] == config["authentication"]["active_key_id"]
+            and (host / "sa.cfg").read_text() == key_text
+            and [str(status["active_key_id"])]
+            == (key_id or [str(config["authentication"]["active_key_id"])])
             and status["phase_budget_ns"] == config["phase_budget_ns"]
             and [source["name"] for source in status["sources"]] == self.parents[name]
         )
@@ -158,6 +169,10 @@ class Tree:
             "false_status_count": false_count,
             "lock_loss_count": self.count_lock_losses() - loss_count,
         }
+
+    def derive_keys(self) -> dict[str, Any]:
+        self.classes = self.classes.removeprefix(SHARED_KEY_SETTING)
+        return self.apply_change(len(self.parents) * 3 // 2)
 
     def replace_relay(self, name: str) -> dict[str, Any]:
         client_count = sum(name in parents for parents in self.parents.values())
@@ -214,11 +229,15 @@ def main() -> int:
         print(name, json.dumps(result), flush=True)
 
     record_result("start", tree.apply_change(len(tree.parents) // 2))
+    if not arguments.released_programs:
+        record_result("derive_keys", tree.derive_keys())
     tree.parents["radio-new"] = ["relay-0", "relay-1"]
     record_result("add_radio", tree.apply_change(2))
     record_result("replace_relay", tree.replace_relay("relay-1"))
     record_result("replace_core_relay", tree.replace_relay("relay-core-0"))
     record_result("rotate_key", tree.apply_change(len(tree.parents) * 3 // 2, "--rotate-key"))
+    if not arguments.released_programs:
+        record_result("revoke_relay_keys", tree.apply_change(3, "--revoke-keys=relay-0"))
     tree.classes += "[settings.radio]\nphase_budget_ns = 2e6\nparent.short_exchange = false\n"
     record_result("set_radios", tree.apply_change(arguments.radios // 2))
     tree.classes += "[settings.relay]\nnetwork.event_dscp = 44\n"
@@ -228,6 +247,7 @@ def main() -> int:
     record_result("loosen_limits", tree.apply_change(len(tree.parents)))
     if arguments.released_programs:
         record_result("upgrade", tree.upgrade_nodes())
+        record_result("derive_keys", tree.derive_keys())
     print(json.dumps(results))
     return int(
         any(

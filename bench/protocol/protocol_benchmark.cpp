@@ -5,6 +5,7 @@
 #include <random>
 
 #include "ptp/responder/server.hpp"
+#include "tests/wire/sample_link_keys.hpp"
 #include "tests/wire/sample_messages.hpp"
 
 namespace synctree::samples {
@@ -32,11 +33,15 @@ std::size_t get_heap_size() {
   return usage.uordblks + usage.hblkhd;
 }
 
+/// Selects link keys. The lower IDs are the shared keys of `make_authentication`.
+constexpr std::uint32_t kLinkKeyId = 5;
+constexpr std::size_t kBatchSize = 32;
+
 /// A server whose clients hold short-exchange grants. Key 0 disables authentication.
 class LoadedServer {
  public:
   LoadedServer(std::uint32_t client_count, std::uint32_t key_id)
-      : port_(make_port_config(client_count + 1, key_id), sink_, 1),
+      : port_(make_port_config(client_count + 1, key_id, true), sink_, 1),
         server_({.max_clients = client_count,
                  .allowed_networks = {{.prefix_length = 0}},
                  .max_reply_dither = {}},
@@ -45,7 +50,7 @@ class LoadedServer {
     for (std::uint32_t index = 1; index <= client_count; ++index) {
       clients_.push_back(
           {make_endpoint(index),
-           std::make_unique<MessagePort>(make_port_config(index, key_id), sink_, index)});
+           std::make_unique<MessagePort>(make_port_config(index, key_id, false), sink_, index)});
       // The client receives the challenge, if there is one, outside the measured allocations.
       clients_.back().port->send_message({}, {.type = MessageType::kDelayReq});
       deliver_packet(make_endpoint(index), Bytes(sink_.payload));
@@ -72,7 +77,9 @@ class LoadedServer {
   }
 
   void serve_requests() {
-    for (const Client& client : clients_) {
+    for (std::size_t index = 0; index < clients_.size(); ++index) {
+      if (index % kBatchSize == 0) prefetch_batch(index);
+      const Client& client = clients_[index];
       deliver_packet(client.endpoint, client.request);
       if (sink_.token == 0) throw std::logic_error("a request got no stamped reply");
       server_.handle_timestamp(std::exchange(sink_.token, 0), now_.oscillator);
@@ -88,14 +95,30 @@ class LoadedServer {
     Bytes request;
   };
 
-  static PortConfig make_port_config(ClockIdentity identity, std::uint32_t key_id) {
+  static PortConfig make_port_config(ClockIdentity identity, std::uint32_t key_id, bool is_server) {
     PortConfig config{.identity = identity};
-    if (key_id != 0) {
+    if (key_id == kLinkKeyId) {
+      const LinkKey key{.key_id = key_id, .server_secret = Bytes(32, 1)};
+      const IpAddress address = make_endpoint(static_cast<std::uint32_t>(identity)).address;
+      config.authentication = make_link_authentication(
+          {{is_server ? key
+                      : LinkKey{.key_id = key_id,
+                                .peer_secrets = {{{}, derive_client_secret(key, address)}}}}});
+    } else if (key_id != 0) {
       config.authentication = make_authentication(key_id);
       auto& keys = config.authentication->association.keys;
       keys = {keys.at(key_id - 1)};
     }
     return config;
+  }
+
+  /// As the transport does for each batch that it receives.
+  void prefetch_batch(std::size_t first_index) const {
+    std::array<Endpoint, kBatchSize> sources;
+    const std::size_t count = std::min(kBatchSize, clients_.size() - first_index);
+    for (std::size_t index = 0; index < count; ++index)
+      sources[index] = clients_[first_index + index].endpoint;
+    server_.prefetch_clients(std::span(sources).first(count));
   }
 
   void deliver_packet(const Endpoint& source, const Bytes& payload) {
@@ -134,8 +157,8 @@ BENCHMARK_CAPTURE(measure_encoding, short_reply, "short_reply");
 BENCHMARK_CAPTURE(measure_decoding, short_reply, "short_reply");
 BENCHMARK(measure_short_exchange)
     ->ArgNames({"clients", "key_id"})
-    ->ArgsProduct({{4096}, {0, 1, 2, 3, 4}})
-    ->Args({30'000, 0})
+    ->ArgsProduct({{4096}, {0, 1, 2, 3, 4, kLinkKeyId}})
+    ->ArgsProduct({{30'000}, {0, 1, kLinkKeyId}})
     ->Iterations(100);
 
 }  // namespace

@@ -53,6 +53,10 @@ class Classes:
     def phase_budget_ns(self) -> float:
         return self.document["phase_budget_ns"]
 
+    @property
+    def uses_derived_keys(self) -> bool:
+        return self.document.get("derived_keys", True)
+
     @functools.cached_property
     def max_timestamp_error_ns(self) -> float:
         document = self.document
@@ -151,6 +155,8 @@ def read_document(path: Path) -> Table:
     base = read_document(path.parent / document.pop("extends")) if "extends" in document else {}
     tables = {name: base.get(name, {}) | document.get(name, {}) for name in CLASS_TABLE_NAMES}
     check_settings(document | tables, path)
+    if not isinstance(value := document.get("derived_keys", True), bool):
+        raise InputError(f"{path}: derived_keys must be true or false, got {value!r}")
     if settings := merge_tables(base.get("settings", {}), document.get("settings", {})):
         tables["settings"] = settings
     return base | document | tables

@@ -14,6 +14,7 @@ from .commission import commission_fleet, report_pending_nodes
 from .commissioning_state import load_state
 from .files import InputError
 from .incidents import IncidentFinder
+from .network_view import NetworkView
 from .plan import Plan, create_plan, load_plan
 from .plan_history import record_plan_change
 from .plan_output import write_plan
@@ -27,6 +28,7 @@ from .rollout import Rollout, RolloutOptions
 from .running_fleet import NodeReader
 from .snapshot_source import SnapshotSource
 from .status import FleetStatus
+from .step import StepSelector
 from .transaction import lock_directory
 
 EXIT_BAD_INPUT = 2
@@ -52,13 +54,16 @@ def execute_plan(arguments: argparse.Namespace) -> int:
         record_plan_change(plan)
         notices = reconcile_records(plan)
         plan.requested_key_id, plan.rotates_key = arguments.active_key_id, arguments.rotate_key
+        plan.revoked_names = arguments.revoke_keys
         summary = write_plan(plan)
     print(*notices, summary.text, sep="\n")
     exit_at_once(1 if summary.finding_count else 0)
 
 
 def run_rollout(plan: Plan, reader: NodeReader, arguments: argparse.Namespace) -> Rollout:
-    options = RolloutOptions(arguments.command, arguments.jobs, arguments.timeout_s)
+    options = RolloutOptions(
+        arguments.command, arguments.jobs, arguments.timeout_s, arguments.execute is execute_apply
+    )
     rollout = Rollout(plan, reader, options)
     rollout.apply_plan()
     print(rollout.format_summary())
@@ -95,6 +100,20 @@ def execute_commission(arguments: argparse.Namespace) -> int:
             gc.enable()
             is_complete &= not run_rollout(plan, reader, arguments).pending
     exit_at_once(0 if is_complete else 1)
+
+
+def execute_keys(arguments: argparse.Namespace) -> int:
+    gc.disable()
+    with lock_directory(arguments.directory):
+        plan = load_plan(arguments.directory)
+        if not (node := plan.inventory.get(arguments.name)) or node.third_party:
+            raise InputError(f"the plan has no synctree node {arguments.name!r}")
+        selector = StepSelector(NetworkView(plan), starts_migration=True)
+        selector.key_plan.save_keys()
+        if not (text := selector.format_planned_key_file(node)):
+            raise InputError("the plan has authentication = false")
+    sys.stdout.buffer.write(text.encode(errors="surrogateescape"))
+    exit_at_once(0)
 
 
 def execute_status(arguments: argparse.Namespace) -> int:
@@ -167,7 +186,7 @@ def create_parser() -> argparse.ArgumentParser:
     )
     key_options = plan.add_mutually_exclusive_group()
     key_options.add_argument(
-        "--rotate-key", action="store_true", help="replace the keys of sa.cfg with a new one"
+        "--rotate-key", action="store_true", help="replace the shared key and every link key"
     )
     key_options.add_argument(
         "--active-key-id",
@@ -175,6 +194,16 @@ def create_parser() -> argparse.ArgumentParser:
         metavar="ID",
         help="the key of sa.cfg that signs (default: the only key, or the last plan's)",
     )
+    plan.add_argument(
+        "--revoke-keys",
+        action="append",
+        default=[],
+        metavar="NAME",
+        help="give this node new keys, and reject its present ones; can be repeated",
+    )
+    keys = add_command("keys", execute_keys, "Print the key file of one node")
+    keys.add_argument("directory", type=Path, metavar="DIR", help="the output of plan")
+    keys.add_argument("name", metavar="NAME")
     apply = add_command("apply", execute_apply, "Bring every node to its planned configuration")
     apply.add_argument("--command", required=True, help=COMMAND_HELP)
     apply.add_argument(

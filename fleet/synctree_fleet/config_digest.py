@@ -88,24 +88,28 @@ def compute_clients_digest(config: Table) -> str:
     return hash_lines(format_lines({"server.allowed_networks": networks}))
 
 
-def list_other_associations(config: Table) -> list[int]:
-    """Returns each spp other than 0 that a parent, a network or an Ethernet port selects."""
+def list_selected_associations(config: Table) -> list[int]:
+    """Returns each spp that a parent, a network or an Ethernet port selects."""
     networks = config.get("authentication", {}).get("network", ())
     tables = (*config.get("parent", ()), *networks, *config.get("ethernet_port", ()))
-    return [
-        keys["spp"] for table in tables if (keys := table.get("authentication")) and keys["spp"]
-    ]
+    return [keys["spp"] for table in tables if (keys := table.get("authentication"))]
 
 
 def compute_config_digest(
-    config: Table, keys: str, allows_mutable: bool, other_keys: Iterable[str] = ()
+    config: Table,
+    keys: str,
+    allows_mutable: bool,
+    other_keys: Iterable[str] = (),
+    link_checksum: str = "",
 ) -> ConfigDigest:
-    """`keys` and `allows_mutable` describe spp 0, and `other_keys` `list_other_associations`."""
+    """`keys` and `allows_mutable` describe the node's association, and `other_keys` the others."""
     table = config.copy()
     paths, edit_time_ms = table.pop("paths", {}), table.pop(EDIT_TIME_KEY, 0)
     if "authentication" in table:
         table |= {"authentication.keys": keys, "authentication.allow_mutable": allows_mutable}
         table["authentication.other_keys"] = list(other_keys)
+        if link_checksum:
+            table["authentication.link_keys"] = link_checksum
     lines, prefixes = format_lines(table), get_restart_prefixes()
     return ConfigDigest(
         hash_lines(lines),

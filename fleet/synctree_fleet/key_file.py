@@ -1,28 +1,24 @@
-"""sa.cfg, the keys that all nodes share, and the earlier keys that running nodes may still use."""
+"""sa.cfg, the shared keys, and the earlier keys that running nodes may still use."""
 
 import functools
 import json
 import os
+import re
 import secrets
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from .classes import Table
 from .config_digest import MINIMAL_CONFIG, load_with_daemon
 from .files import InputError
+from .link_keys import Key, LinkKeyRing, get_key_id, load_link_keys
 from .node_config import SA_FILE_NAME
 from .plan import Plan
+from .text_format import format_names
 from .transaction import Transaction
 
 SA_FILE_PATH = f"configs/{SA_FILE_NAME}"
 KNOWN_KEYS_NAME = "plan-keys.json"
-
-# "ID:FINGERPRINT", as a daemon exports each key that it accepts.
-Key = str
-
-
-def get_key_id(key: Key) -> int:
-    return int(key.partition(":")[0])
 
 
 def format_keys(keys: frozenset[Key]) -> str:
@@ -72,6 +68,17 @@ def parse_association(lines: list[str], spp: int = 0) -> tuple[dict[int, int], b
     return line_indices, allows_mutable
 
 
+@functools.lru_cache(maxsize=256)
+def extract_association(text: str, spp: int) -> str:
+    """Returns the section of `spp` in the key file `text`, without comments, which may be keys."""
+    sections = re.split(r"(?im)^\s*\[security_association\]\s*$", text)
+    lines = next(
+        item.split("\n") for item in sections if parse_association(item.split("\n"), spp)[0]
+    )
+    kept_lines = [line for line in map(str.strip, lines) if line and not line.startswith("#")]
+    return "\n".join(["[security_association]", *kept_lines])
+
+
 def compute_fingerprints(text: str, spp: int) -> str:
     """Has synctreectl, which defines the format, check the key file `text`. Raises ValueError."""
     line_indices, _ = parse_association(text.split("\n"), spp)
@@ -95,6 +102,16 @@ class KeyRing:
     planned_keys: frozenset[Key]
     allows_mutable: bool
     key_lines: dict[Key, str]  # Also has the keys that sa.cfg had since the last complete `apply`.
+    links: LinkKeyRing = field(default_factory=LinkKeyRing)
+
+    def has_link_key(self, keys: frozenset[Key]) -> bool:
+        return not keys.isdisjoint(self.links.root_secrets)
+
+    def remove_earlier_keys(self) -> None:
+        self.key_lines = {
+            key: line for key, line in self.key_lines.items() if key in self.planned_keys
+        }
+        self.links.remove_earlier_keys()
 
     def find_key(self, key_id: int) -> Key | None:
         """Prefers the key of sa.cfg to an earlier one with the same ID."""
@@ -115,6 +132,7 @@ class KeyRing:
 
     def write_known_keys(self, transaction: Transaction) -> None:
         transaction.write_file(KNOWN_KEYS_NAME, json.dumps(self.key_lines) + "\n", mode=0o600)
+        self.links.write_file(transaction)
 
 
 def read_known_keys(directory: Path) -> dict[Key, str]:
@@ -138,7 +156,9 @@ def parse_key_file(directory: Path, text: str, earlier_lines: dict[Key, str]) ->
             f"{directory / SA_FILE_PATH} is not a valid key file ({error}); copy it from any node"
         ) from None
     key_lines = {key: lines[line_indices[get_key_id(key)]].strip() for key in keys}
-    return KeyRing(text, frozenset(keys), allows_mutable, earlier_lines | key_lines)
+    return KeyRing(
+        text, frozenset(keys), allows_mutable, earlier_lines | key_lines, load_link_keys(directory)
+    )
 
 
 def load_key_ring(directory: Path) -> KeyRing:
@@ -161,6 +181,27 @@ def select_active_key(plan: Plan, ring: KeyRing) -> None:
             f"{plan.directory / SA_FILE_PATH} lacks key {plan.state.active_key_id}; select one of "
             f"{key_ids} with plan --active-key-id"
         )
+    ring.links.follow_shared_key(ring.find_key(plan.state.active_key_id) or "")
+
+
+def revoke_link_keys(plan: Plan, ring: KeyRing) -> list[str]:
+    """Applies --revoke-keys and the changes of the addresses. Returns notices."""
+    if names := [name for name in plan.revoked_names if name not in plan.inventory]:
+        raise InputError(
+            f"--revoke-keys names {format_names(names)}, which the inventory lacks; a removed "
+            "node loses its keys without this option"
+        )
+    new_names = {node.address: node.name for node in plan.list_affected_nodes()}
+    names = ring.links.record_addresses(plan.former_names, new_names, plan.inventory)
+    for name in dict.fromkeys(plan.revoked_names):
+        ring.links.revoke_address(plan.inventory[name].address)
+    names = [name for name in names if name not in plan.revoked_names]
+    if not names or not plan.classes.uses_derived_keys:
+        return []
+    return [
+        f"The previous node's keys stay valid at the address of {format_names(names)}. If that "
+        "was another device, run plan with --revoke-keys."
+    ]
 
 
 def report_transparent_clocks(plan: Plan, ring: KeyRing, report: Table) -> None:

@@ -7,7 +7,8 @@ no peer signs with it. Authentication is turned on or off in the same way, throu
 from typing import NamedTuple
 
 from .classes import Table
-from .key_file import Key, KeyRing, get_key_id
+from .key_file import KeyRing
+from .link_keys import LINK_KEYS_NAME, FIRST_ROOT_KEY_ID, Key, get_key_id
 from .node_config import SA_FILE_NAME
 from .text_format import format_names
 
@@ -52,10 +53,19 @@ def select_key_state(
     used_keys = {active_key}.union(
         *({peer.active_key} if peer else running.keys for peer in peers.values())
     )
-    retained_keys = running.keys.union(ring.key_lines).intersection(used_keys) - planned.keys
+    known_keys = set(ring.links.root_secrets)
+    # Once a node has dropped the shared key, no claim of a peer brings that back.
+    if not (ring.has_link_key(planned.keys) and running.keys and running.keys <= known_keys):
+        known_keys.update(ring.key_lines)
+    retained_keys = running.keys.union(known_keys).intersection(used_keys) - planned.keys
     keys = planned.keys | retained_keys
     for key in retained_keys:
-        if key not in ring.key_lines or any(
+        if key not in known_keys and get_key_id(key) >= FIRST_ROOT_KEY_ID:
+            raise KeyConflict(
+                f"it or a peer may sign with a key {get_key_id(key)} that {LINK_KEYS_NAME} or "
+                f"{SA_FILE_NAME} lacks; restore that file from a backup"
+            )
+        if key not in known_keys or any(
             get_key_id(key) == get_key_id(other) for other in keys - {key}
         ):
             raise KeyConflict(
@@ -74,11 +84,13 @@ def select_key_state(
     return state, f"{format_names(unverified_names)} may not sign with a planned key yet"
 
 
-def set_authentication(config: Table, state: KeyState, planned: KeyState) -> None:
+def set_authentication(ring: KeyRing, config: Table, state: KeyState, planned: KeyState) -> None:
     if state == planned:
         return
     table = config.pop("authentication", {"sa_file": SA_FILE_NAME, "spp": 0})
     if state.active_key:
-        config["authentication"] = table | {"active_key_id": get_key_id(state.active_key)}
+        config["authentication"] = table.copy()
+        if not ring.has_link_key(state.keys):  # Otherwise the key file selects the key.
+            config["authentication"]["active_key_id"] = get_key_id(state.active_key)
         if not state.is_enforced:
             config["authentication"]["enforce"] = False

@@ -48,6 +48,12 @@ class NetworkView:
         """Returns the address at which the node runs, or else the planned one."""
         return (self.nodes.get(name) or self.inventory[name]).address
 
+    def is_released_daemon(self, name: str) -> bool:
+        """Returns whether the node runs 0.7.0, or did when it stopped."""
+        if running := self.nodes.get(name):
+            return not running.digest
+        return self.inventory[name].address in self.plan.state.installed_link_options
+
     def is_serving(self, name: str) -> bool:
         if self.inventory[name].third_party:  # Only its clients' links show its state.
             clients = map(self.nodes.__getitem__, self.client_names[self.inventory[name].address])

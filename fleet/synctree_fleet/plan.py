@@ -25,6 +25,9 @@ class Plan:
     state: CommissioningState = field(default_factory=CommissioningState)
     requested_key_id: int | None = None  # --active-key-id
     rotates_key: bool = False  # --rotate-key
+    revoked_names: list[str] = field(default_factory=list)  # --revoke-keys
+    # By address: the affected nodes of the plan that this one replaces.
+    former_names: dict[str, str] = field(default_factory=dict)
     # If only some rows differ from the stored plan: the nodes whose configuration or premises can
     # differ, and the addresses that they have or had.
     affected_names: set[str] | None = None

@@ -101,6 +101,7 @@ def record_plan_change(plan: Plan) -> None:
             if node.interface:
                 state.bound_addresses[node.address] = True
                 state.adopted_interfaces.pop(node.address, None)
+    plan.former_names = {node.address: node.name for node in stored_plan.list_affected_nodes()}
     record_removed_links(plan, stored_plan)
     record_former_endpoints(plan, stored_plan)
     for name in [*state.edit_times_ms, *state.planned_edits]:

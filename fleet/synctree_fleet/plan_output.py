@@ -26,6 +26,7 @@ from .key_file import (
     load_key_ring,
     parse_key_file,
     report_transparent_clocks,
+    revoke_link_keys,
     rotate_key,
     select_active_key,
 )
@@ -60,7 +61,6 @@ def prepare_key_file(plan: Plan, transaction: Transaction) -> KeyRing:
         ring = parse_key_file(plan.directory, generate_key_file(plan), {})
         transaction.write_file(SA_FILE_PATH, ring.text, mode=0o600)
     select_active_key(plan, ring)
-    ring.write_known_keys(transaction)
     return ring
 
 
@@ -182,9 +182,14 @@ def write_plan(plan: Plan) -> PlanSummary:
     document, builder = copy_traces(plan), ConfigBuilder(plan)
     if plan.rotates_key and not document["authentication"]:
         raise InputError("--rotate-key requires authentication = true")
+    if plan.revoked_names and not (document["authentication"] and plan.classes.uses_derived_keys):
+        raise InputError("--revoke-keys requires authentication = true and derived_keys = true")
     process_count = count_processes(len(plan.inventory))
     with Transaction(plan.directory) as transaction:
         ring = prepare_key_file(plan, transaction) if document["authentication"] else None
+        notices = revoke_link_keys(plan, ring) if ring else []
+        if ring:
+            ring.write_known_keys(transaction)
         builder.validate_settings(ring.text if ring else "")
         writers: list[Callable[[Transaction], Any]] = [
             functools.partial(write_report, plan, ring),
@@ -198,7 +203,7 @@ def write_plan(plan: Plan) -> PlanSummary:
         )
     remove_obsolete_files(plan, document, obsolete_paths)
     write_stamp(plan)
-    return summary
+    return summary._replace(text="\n".join([*notices, summary.text]))
 
 
 def format_plan_summary(report: Table) -> str:

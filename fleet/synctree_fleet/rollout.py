@@ -39,6 +39,8 @@ class RolloutOptions(NamedTuple):
     command: str
     job_count: int
     timeout_s: float
+    # The command of `commission` may install no key file, so only `apply` replaces a shared key.
+    starts_migration: bool = True
 
 
 def group_by_depth(inventory: Inventory) -> list[list[str]]:
@@ -56,7 +58,7 @@ class Rollout:
     def __init__(self, plan: Plan, reader: NodeReader, options: RolloutOptions) -> None:
         self.plan, self.state, self.reader, self.options = plan, plan.state, reader, options
         self.view = NetworkView(plan)
-        self.selector = StepSelector(self.view)
+        self.selector = StepSelector(self.view, options.starts_migration)
         self.installer = Installer(plan.directory, options.command)
         self.pending: dict[str, Step] = {}
         self.failures: dict[str, str] = {}  # This run leaves these nodes alone.
@@ -261,11 +263,18 @@ class Rollout:
         neighbors = map(self.view.nodes.get, self.view.collect_neighbors(names))
         return any(running and running.is_acquiring for running in neighbors)
 
+    def prune_history(self) -> None:
+        """Also stores the keys, which must precede any command that installs them."""
+        self.view.prune_history()
+        self.selector.key_plan.revoke_retired_addresses()
+        self.selector.key_plan.save_keys()
+
     def apply_steps(self) -> None:
         names = self.plan.list_daemon_names()
         self.read_nodes(names, self.change_time_s)
         # One lost reply among many must not leave a node pending.
         self.read_nodes(names - self.view.nodes.keys(), self.change_time_s)
+        self.prune_history()
         for name in names:
             if self.selector.runs_plan(name):
                 self.finish_node(name)
@@ -303,7 +312,7 @@ class Rollout:
             self.change_time_s = time.time()
             try:
                 self.apply_steps()
-                self.view.prune_history()
+                self.prune_history()
             finally:
                 oldest_s, times_s = (
                     time.time() - INSTALL_TIME_RETENTION_S,
@@ -313,12 +322,9 @@ class Rollout:
                     key: times_s[key] for key in times_s if times_s[key] > oldest_s
                 }
                 self.save_state()
-        if not self.pending and (ring := self.selector.ring).planned_keys:
-            ring.key_lines = {
-                key: ring.key_lines[key] for key in ring.key_lines if key in ring.planned_keys
-            }
-            with Transaction(self.plan.directory) as transaction:
-                ring.write_known_keys(transaction)
+        if not self.pending:
+            self.selector.ring.remove_earlier_keys()
+            self.selector.key_plan.save_keys()
 
     def list_unverified_names(self) -> list[str]:
         """Returns the daemons of 0.7.0 on which the plan has been installed."""
@@ -354,4 +360,6 @@ class Rollout:
                 f"Installed but not verified: {format_names(names)}. Release 0.7.0 exports no "
                 "digest; upgrade synctreed there."
             )
+            if self.selector.key_plan.uses_link_keys:
+                lines.append("Its peers have derived keys, which release 0.7.0 cannot use.")
         return "\n".join([*lines, self.format_progress()])

@@ -94,7 +94,9 @@ def format_scenario(plan: Plan, document: Table, depth: int, capped_names: set[s
         "round_trip_slack_ns": MEDIAN_SURVEY_SLACK_NS,
         "round_trip_slack_ppm": plan.state.cooling_kelvin * FIBRE_DELAY_PPM_PER_KELVIN,
     } | {
-        key: value for key, value in document.items() if key not in (*CLASS_TABLE_NAMES, "settings")
+        key: value
+        for key, value in document.items()
+        if key not in (*CLASS_TABLE_NAMES, "settings", "derived_keys")
     }
     hop_s = WARMUP_PER_HOP_S
     if any(windows_s) and not settings["commissioned"]:

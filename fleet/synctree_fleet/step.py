@@ -1,26 +1,13 @@
 """Compares a node's running configuration with the plan, and selects the next one to install."""
 
-import os
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from .classes import Table
-from .config_digest import (
-    ConfigDigest,
-    compute_clients_digest,
-    compute_config_digest,
-    list_other_associations,
-)
+from .config_digest import ConfigDigest, compute_clients_digest
 from .inventory import Node
-from .key_file import (
-    SA_FILE_PATH,
-    KeyRing,
-    describe_association,
-    format_keys,
-    load_key_ring,
-    select_active_key,
-)
+from .key_plan import KeyPlan
 from .key_step import KeyConflict, KeyState, select_key_state, set_authentication
 from .limit_edits import extract_path_limits, withdraws_exported_limit
 from .link_step import LinkStep
@@ -63,19 +50,12 @@ def has_digest(running: ConfigDigest | None, expected: ConfigDigest, config: Tab
 
 
 class StepSelector:
-    def __init__(self, view: NetworkView) -> None:
+    def __init__(self, view: NetworkView, starts_migration: bool = False) -> None:
         self.view, self.plan, self.state = view, view.plan, view.plan.state
         self.builder = ConfigBuilder(view.plan)
         self.declarations = self.builder.declarations
-        self.ring = KeyRing("", frozenset(), False, {})
-        self.planned_keys = KeyState()
-        is_authenticated = self.plan.classes.document["authentication"]
-        if is_authenticated or os.path.exists(self.plan.directory / SA_FILE_PATH):
-            self.ring = load_key_ring(self.plan.directory)
-        if is_authenticated:
-            select_active_key(self.plan, self.ring)
-            active_key = self.ring.find_key(self.state.active_key_id)
-            self.planned_keys = KeyState(self.ring.planned_keys, active_key, True)
+        self.key_plan = KeyPlan(view, starts_migration)
+        self.ring = self.key_plan.ring
         # The clients beyond the plan that this run has installed on each server.
         self.extra_clients: dict[str, dict[str, str]] = {}
         # The values of each server's `clients_digest` with which it admits its planned clients.
@@ -87,15 +67,15 @@ class StepSelector:
         record = running.digest or self.state.installed_digests.get(running.address)
         return running.digest or (ConfigDigest(*record) if record else None)
 
-    def compute_digest(self, config: Table, keys: KeyState) -> ConfigDigest:
-        ring = self.ring
-        others = [describe_association(ring.text, spp) for spp in list_other_associations(config)]
-        return compute_config_digest(config, format_keys(keys.keys), ring.allows_mutable, others)
+    def compute_planned_digest(self, node: Node, config: Table) -> ConfigDigest:
+        keys = self.key_plan.get_planned_keys(node)
+        link_lines = self.key_plan.list_link_lines(node, config, keys, set())
+        return self.key_plan.compute_digest(config, keys, link_lines)
 
-    def get_planned_keys(self, node: Node) -> KeyState:
-        if node.settings.get_value("authentication", "enforce", True):
-            return self.planned_keys
-        return self.planned_keys._replace(is_enforced=False)
+    def format_planned_key_file(self, node: Node) -> str | None:
+        keys, config = self.key_plan.get_planned_keys(node), self.builder.build_config(node)
+        link_lines = self.key_plan.list_link_lines(node, config, keys, set())
+        return self.key_plan.format_key_file(config, keys, link_lines)
 
     def get_running_keys(self, name: str) -> KeyState | None:
         if not (running := self.view.nodes.get(name)):
@@ -130,14 +110,8 @@ class StepSelector:
             running, config, digest
         )
 
-    def is_released_daemon(self, name: str) -> bool:
-        """Returns whether the node runs 0.7.0, or did when it stopped."""
-        if running := self.view.nodes.get(name):
-            return not running.digest
-        return self.view.inventory[name].address in self.state.installed_link_options
-
     def finish_config(self, name: str, config: Table, edit_time_ms: int) -> Table:
-        if not self.is_released_daemon(name):
+        if not self.view.is_released_daemon(name):
             return set_edit_time(config, edit_time_ms)
         for table in config.get("parent", ()):
             remove_unreleased_path_keys(table)
@@ -165,7 +139,7 @@ class StepSelector:
             return False
         config = self.builder.build_config(node)
         config = self.finish_config(name, config, self.state.edit_times_ms.get(name, 0))
-        return self.runs_config(running, config, self.compute_digest(config, self.planned_keys))
+        return self.runs_config(running, config, self.compute_planned_digest(node, config))
 
     def has_withdrawn_limit(self, name: str) -> bool:
         """Returns whether the node runs with a limit or parent that the plan no longer has."""
@@ -250,7 +224,9 @@ class StepSelector:
     def needs_restart(
         self, node: Node, running: RunningNode, config: Table, keys: KeyState
     ) -> bool:
-        old_digest, digest = self.get_digest(running), self.compute_digest(config, keys)
+        old_digest, digest = self.get_digest(running), self.key_plan.compute_digest(
+            config, keys, []
+        )
         if old_digest and (
             old_digest.restart_digest != digest.restart_digest
             or ("paths" in config and old_digest.paths_digest != digest.paths_digest)
@@ -346,7 +322,7 @@ class StepSelector:
         if self.runs_plan(name):
             return None
         self.select_extra_clients(node, step)
-        planned_keys = self.get_planned_keys(node)
+        planned_keys = self.key_plan.get_planned_keys(node)
         try:
             keys, deferral = select_key_state(
                 self.ring,
@@ -358,7 +334,7 @@ class StepSelector:
             return Step([str(error)])
         step.deferrals += [deferral] if deferral else []
         config = self.builder.build_config(node, [], step.extra_clients)
-        set_authentication(config, keys, planned_keys)
+        set_authentication(self.ring, config, keys, planned_keys)
         self.keep_surveyed_interface(node, config, step)
         is_restart = not running or self.needs_restart(node, running, config, keys)
         links, is_correction = self.select_links(node, is_restart)
@@ -380,7 +356,8 @@ class StepSelector:
         )
         step.edit_time_ms = self.select_edit_time_ms(name, is_withdrawal)
         config = self.finish_config(name, config, step.edit_time_ms)
-        digest = self.compute_digest(config, keys)
+        link_lines = self.key_plan.list_link_lines(node, config, keys, set(step.extra_clients))
+        digest = self.key_plan.compute_digest(config, keys, link_lines)
         if running and self.runs_config(running, config, digest):
             return step
         restarted_links = map(links.links.__getitem__, links.list_restarted_addresses())
@@ -399,5 +376,5 @@ class StepSelector:
             digest,
             "restart" if is_restart else "reload",
         )
-        step.key_text = self.ring.format_key_file(keys.keys) if keys.active_key else None
+        step.key_text = self.key_plan.format_key_file(config, keys, link_lines)
         return step

@@ -112,7 +112,8 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   }
   const TomlTable root = document.get_root();
   // Marks the keys as known. synctree-fleet reads the second from a classes file.
-  for (const char* key : {"extends", "settings"}) std::ignore = root.find_value(key);
+  for (const char* key : {"extends", "settings", "derived_keys"})
+    std::ignore = root.find_value(key);
   Scenario scenario{.name = path.stem(), .source = document.format_text()};
   read_settings(root, scenario);
   read_classes(root, scenario);

@@ -182,7 +182,9 @@ void ParentFollower::add_objections(MonotonicTime now, const ClientObjections& o
     if (objection.expiry <= now) continue;
     const auto parent = std::ranges::find_if(sources_, [&](const auto& source) {
       const std::optional<LinkReply>& reply = source->get_session().get_link_reply();
-      return reply && reply->identity.clock_identity == objection.client;
+      const IpAddress& address = source->get_session().get_config().endpoint.address;
+      return reply && reply->identity.clock_identity == objection.client &&
+             objection.address.value_or(address) == address;
     });
     combiner_.add_objection(objection.offset_ns,
                             parent != sources_.end() ? &(*parent)->get_bound() : nullptr);

@@ -7,7 +7,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     const std::string_view text(reinterpret_cast<const char*>(data), size);
     for (const auto& association : synctree::parse_sa_file(text, "sa.cfg")) {
-      const synctree::MessageSigner signer({association, association.keys.at(0).key_id});
+      const auto& links = association.link_keys;
+      const synctree::MessageSigner signer(
+          {association, links ? links->active_key_id : association.keys.at(0).key_id});
     }
   } catch (const synctree::InputError&) {
     // The expected result for a malformed file. Any other exception is a failure.

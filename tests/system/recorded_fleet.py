@@ -1,7 +1,9 @@
 """A planned fleet without daemons, on a real Prometheus that holds prepared series."""
 
 import contextlib
+import functools
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -14,7 +16,9 @@ from monitoring import fetch_http
 
 sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
 from synctree_fleet import config_digest, key_file, plan, rollout, scrape_reader  # noqa: E402
+from synctree_fleet.network_view import NetworkView  # noqa: E402
 from synctree_fleet.running_fleet import parse_node  # noqa: E402
+from synctree_fleet.step import StepSelector  # noqa: E402
 
 PROMETHEUS_PORT, PAGE_PORT = 19090, 19320
 # The scrapes continue into the future, so they stay recent however long a test takes.
@@ -40,18 +44,37 @@ def format_labels(table):
     )
 
 
+@functools.cache
+def describe_key_file(text):
+    """Returns the keys, and the signing key's ID and the checksum of a link association."""
+    links = text.partition("[link_association]\n")[2]
+    if not links:
+        return text and key_file.compute_fingerprints(text, 0), None, ""
+    shared_lines = re.findall(r"(?m)^\d+ .*", links)
+    shared_text = "\n".join(["[security_association]", "spp 0", *shared_lines])
+    keys = key_file.compute_fingerprints(shared_text, 0).split() if shared_lines else []
+    keys += map(":".join, re.findall(r"link_key (.*) (.*)", links))
+    key_id = int(re.findall(r"active_key_id (.*)", links)[0])
+    return " ".join(keys), key_id, config_digest.hash_lines([links])
+
+
 class RecordedFleet:
     """Healthy and surveyed until a test edits the members. `configs` is what the nodes run."""
 
     def __init__(self, network, inventory=SAMPLE_TEXT, classes=""):
         self.network, self.directory = network, network.directory
-        self.released_nodes = []  # These have the metrics of release 0.7.0.
+        self.released_names = []
         self.nodes_without_limits = []  # These have the metrics of an earlier release.
         self.stopped_nodes = []  # `apply` starts these.
         self.run_plan(inventory, classes)
         names = [name for wave in read_plan(self.directory)["rollout"] for name in wave]
         self.configs = {name: read_config(self.directory, name) for name in names}
-        self.keys = dict.fromkeys(names, self.read_keys(self.directory / "plan/configs/sa.cfg"))
+        fleet_plan = plan.load_plan(self.directory / "plan")
+        selector = StepSelector(NetworkView(fleet_plan), starts_migration=True)
+        self.key_texts = {
+            name: selector.format_planned_key_file(node) or ""
+            for name, node in fleet_plan.inventory.items()
+        }
         self.steps = []  # The name, action and configuration of each command of the last `apply`.
         self.handle_steps = lambda: None  # Called before `apply` reads the nodes.
         self.sources = {
@@ -70,10 +93,31 @@ class RecordedFleet:
         assert result.returncode in (0, 1), result.stderr
         return result.stdout
 
-    def read_keys(self, path):
-        text = path.read_text() if path.exists() else ""
-        ring = text and key_file.parse_key_file(self.directory, text, {})
-        return key_file.format_keys(ring.planned_keys) if ring else ""
+    @property
+    def released_nodes(self):
+        """These have the metrics of release 0.7.0. A fleet with any of them has the shared key."""
+        return self.released_names
+
+    @released_nodes.setter
+    def released_nodes(self, names):
+        if names and not self.released_names:
+            self.install_shared_key()
+        self.released_names = names
+
+    def install_shared_key(self):
+        path = self.directory / "plan/configs/sa.cfg"
+        self.key_texts = dict.fromkeys(self.configs, path.read_text() if path.exists() else "")
+
+    def get_key_text(self, name):
+        return self.key_texts.get(name, next(iter(self.key_texts.values())))
+
+    def list_key_ids(self, name):
+        keys = describe_key_file(self.get_key_text(name))[0]
+        return list(map(key_file.get_key_id, keys.split()))
+
+    def get_active_key_id(self, name):
+        key_id = describe_key_file(self.get_key_text(name))[1]
+        return key_id or self.configs[name]["authentication"]["active_key_id"]
 
     def reject_parent(self, name, condition):
         self.conditions |= {link: condition for link in self.sources if link[1] == name}
@@ -109,7 +153,7 @@ class RecordedFleet:
         yield "synctree_bound_seconds", "", self.bounds_s.get(name, 500e-9)
         mode = "off"
         if authentication := config.get("authentication"):
-            yield "synctree_active_key_id", "", authentication["active_key_id"]
+            yield "synctree_active_key_id", "", self.get_active_key_id(name)
             mode = "enforced" if authentication.get("enforce", True) else "permissive"
         yield "synctree_authentication_info", f',authentication="{mode}"', 1
         limits = config["network"] | config["oscillator"] | config.get("reference", {})
@@ -120,8 +164,8 @@ class RecordedFleet:
         if name not in self.nodes_without_limits:
             yield "synctree_limits_info", format_labels(limits), 1
         if name not in self.released_nodes:
-            keys = self.keys.get(name, next(iter(self.keys.values())))
-            digest = config_digest.compute_config_digest(config, keys, False)
+            keys, _, checksum = describe_key_file(self.get_key_text(name))
+            digest = config_digest.compute_config_digest(config, keys, False, (), checksum)
             yield "synctree_config_info", format_labels(digest._asdict()), 1
         for parent in parents:
             yield from self.iterate_source_series(name, parent)
@@ -192,7 +236,7 @@ class RecordedFleet:
         ):
             name, action, _ = path.name.rsplit(".", 2)
             self.configs[name] = tomllib.loads(path.read_text())
-            self.keys[name] = self.read_keys(self.directory / f"{name}.keys")
+            self.key_texts[name] = (self.directory / f"{name}.keys").read_text()
             self.stopped_nodes = [item for item in self.stopped_nodes if item != name]
             self.steps.append((name, action, self.configs[name]))
             path.unlink()
@@ -206,12 +250,12 @@ class RecordedFleet:
                 nodes[name] = node
         return nodes, set(self.stopped_nodes).intersection(names)
 
-    def apply_plan(self, condition="true"):
+    def apply_plan(self, condition="true", starts_migration=True):
         """Returns the pending count and the summary. A command fails unless `condition` holds."""
         self.steps = []
         command = f'{condition} && cp "$SYNCTREE_KEY_FILE" $SYNCTREE_NODE.keys && '
         command += 'cp "$SYNCTREE_CONFIG" $SYNCTREE_NODE.$SYNCTREE_ACTION.applied'
-        options = rollout.RolloutOptions(command, job_count=16, timeout_s=0)
+        options = rollout.RolloutOptions(command, 16, 0, starts_migration)
         run = rollout.Rollout(plan.load_plan(self.directory / "plan"), self, options)
         with contextlib.chdir(self.directory):
             run.apply_plan()
@@ -224,7 +268,7 @@ class RecordedFleet:
         output = self.run_fleet("commission", *options, expected_status=None)
         self.prometheus.terminate()
         assert not output.startswith("synctree-fleet:"), output
-        pending_count, summary = self.apply_plan(condition)
+        pending_count, summary = self.apply_plan(condition, starts_migration=False)
         notices = ("Changed route", "Not commissioned", "Not recorded", "The calibrations of")
         status = int(bool(pending_count) or any(text in output for text in notices))
         assert expected_status in (None, status), output + summary

@@ -134,11 +134,10 @@ def test_no_change_of_authentication_separates_two_peers(fleet, failed_name, has
         for name, config in fleet.configs.items():
             for parent_name in list_parent_names(config):
                 for sender, receiver in ((name, parent_name), (parent_name, name)):
-                    sent, received = (
-                        fleet.configs[item].get("authentication") for item in (sender, receiver)
-                    )
+                    received = fleet.configs[receiver].get("authentication")
                     if received and received.get("enforce", True):
-                        assert f" {sent['active_key_id']}:" in f" {fleet.keys[receiver]}"
+                        assert "authentication" in fleet.configs[sender]
+                        assert fleet.get_active_key_id(sender) in fleet.list_key_ids(receiver)
 
     fleet.released_nodes = [] if has_digests else list(fleet.configs)
     fleet.handle_steps = check_state
@@ -147,7 +146,9 @@ def test_no_change_of_authentication_separates_two_peers(fleet, failed_name, has
         pending_count, _ = fleet.apply_plan(f"[ $SYNCTREE_NODE != {failed_name} ]")
         assert bool(pending_count) == (failed_name != "none")
         assert_plan_is_applied(fleet)
-    assert {keys.partition(":")[0] for keys in fleet.keys.values()} == {"2"}
+    for name in fleet.configs:
+        assert fleet.list_key_ids(name) == [1_000_002 if has_digests else 2]
+    assert "1000001:" not in (fleet.directory / "plan/plan-link-keys.json").read_text()
     assert '"1:' not in (fleet.directory / "plan/plan-keys.json").read_text()
 
 
@@ -157,17 +158,24 @@ def test_second_rotation_during_the_first_keeps_every_key_in_use(fleet):
     fleet.run_plan(INVENTORY, "", "--rotate-key")
     assert_plan_is_applied(fleet)
     assert fleet.configs["radio"]["authentication"]["active_key_id"] == 3
+    assert fleet.list_key_ids("radio") == [1_000_003]
 
 
+@pytest.mark.parametrize("is_shared", [True, False])
 @pytest.mark.parametrize("cause", ["reused_id", "lost_key"])
-def test_key_that_would_disconnect_the_nodes_is_not_installed(fleet, cause):
+def test_key_that_would_disconnect_the_nodes_is_not_installed(fleet, cause, is_shared):
+    if is_shared:
+        fleet.install_shared_key()
     if cause == "lost_key":
         fleet.run_plan(INVENTORY, "", "--rotate-key")
-        (fleet.directory / "plan/plan-keys.json").unlink()
+        (
+            fleet.directory / "plan" / ("plan-keys.json" if is_shared else "plan-link-keys.json")
+        ).unlink()
     else:
         shutil.rmtree(fleet.directory / "plan")
         fleet.run_plan(INVENTORY)
-    assert "may sign with a key 1 that sa.cfg lacks" in fleet.apply_plan()[1]
+    description = "1 that sa.cfg lacks" if is_shared else "1000001 that plan-link-keys.json"
+    assert f"may sign with a key {description}" in fleet.apply_plan()[1]
     assert fleet.steps == []
 
 
@@ -229,8 +237,10 @@ def test_released_daemon_gets_the_new_keys_after_its_upgrade(fleet):
     fleet.apply_plan(condition=": another command")
     assert list_actions(fleet) == [("radio", "reload")]
     fleet.released_nodes = []
-    assert_plan_is_applied(fleet)
+    assert fleet.apply_plan(starts_migration=False)[0] == 0
     assert list_actions(fleet) == [("radio", "reload")]
+    assert_plan_is_applied(fleet)
+    assert all(fleet.list_key_ids(name) == [1_000_001] for name in fleet.configs)
     assert fleet.configs["radio"]["parent"][0]["max_round_trip_change_ns"] == 500
     assert "limits_edit_time_ms" in fleet.configs["radio"]
 

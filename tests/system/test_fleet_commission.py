@@ -776,7 +776,7 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet)
     directory = fleet.directory / "plan"
     shutil.rmtree(directory)
     shutil.copytree(RELEASED_PLAN, directory)
-    fleet.keys = dict.fromkeys(fleet.keys, fleet.read_keys(directory / "configs/sa.cfg"))
+    fleet.install_shared_key()
     fleet.start_prometheus()
     fleet.run_fleet("status", expected_status=0)
     fleet.run_plan(INVENTORY, CLASSES)
@@ -800,13 +800,17 @@ def test_released_plan_directory_opens_whole_and_its_records_are_verified(fleet)
     assert fleet.read_limits("new") == [SURVEYING]
 
 
-def test_plan_directory_of_0_7_0_opens_whole_and_needs_no_installation(fleet):
+def test_plan_directory_of_0_7_0_opens_whole_and_needs_only_new_key_files(fleet):
     directory, released = fleet.directory / "plan", RELEASED_PLAN.with_name("0.7.0-plan")
     shutil.rmtree(directory)
     shutil.copytree(released, directory)
     fleet.configs = {name: read_config(fleet.directory, name) for name in fleet.configs}
-    fleet.keys = dict.fromkeys(fleet.keys, fleet.read_keys(directory / "configs/sa.cfg"))
-    assert fleet.apply_plan()[0] == 0 and fleet.steps == []
+    fleet.install_shared_key()
+    assert fleet.apply_plan(starts_migration=False)[0] == 0 and fleet.steps == []
+    configs = fleet.configs.copy()
+    assert fleet.apply_plan()[0] == 0 and fleet.configs == configs
+    assert {action for _, action, _ in fleet.steps} == {"reload"}
+    assert all(fleet.list_key_ids(name) == [1_000_001] for name in configs)
     assert "1 calibrated link, assisted to gm-a" in fleet.run_plan(INVENTORY, CLASSES)
     for path in released.glob("configs/*"):
         assert (directory / "configs" / path.name).read_text() == path.read_text()

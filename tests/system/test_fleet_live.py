@@ -59,7 +59,7 @@ def test_killed_apply_resumes_each_kind_of_change_without_a_loss_of_lock(tmp_pat
     command = [SOURCE_DIRECTORY / "bench/fleet/run", "operate", f"--output={tmp_path}/tree"]
     output = run_command(*command, "--relays=2", "--radios=4", timeout_s=400).stdout
     results = json.loads(output.splitlines()[-1])
-    assert len(results) == 8 and all(result["command_count"] for result in results.values())
+    assert len(results) == 10 and all(result["command_count"] for result in results.values())
 
 
 @pytest.fixture

@@ -137,7 +137,9 @@ def test_report_has_what_a_scrape_has_and_the_mock_sends_the_same_bytes(fleet):
         config = tomllib.load(file)
     mock = MockFleet(fleet.plan, fleet.fetch_metrics("first"))
     expected = [mock_reports.encode_state("radio", bound_ns, links)]
-    expected += mock_reports.encode_details(config, mock.compute_digest(config), measurements)
+    mock.selector.key_plan.uses_link_keys = False  # These daemons were installed by hand.
+    digest = mock.selector.compute_planned_digest(fleet.plan.inventory["dual"], config)
+    expected += mock_reports.encode_details(config, digest, measurements)
     # The generation is random, and a radio can follow either of two equal parents.
     active_offset = 10
     actual = [bytearray(section[:2] + bytes(4) + section[6:]) for section in sections]

@@ -200,7 +200,8 @@ def test_apply_restarts_for_a_new_table_only_if_the_daemon_needs_it(
         assert fleet.steps == [("mixed", action, read_config(fleet.directory, "mixed"))]
 
 
-def test_planned_digest_equals_the_daemons_with_further_associations(tmp_path):
+@pytest.mark.parametrize("has_link_keys", [False, True])
+def test_planned_digest_equals_the_daemons_with_further_associations(tmp_path, has_link_keys):
     run_plan(tmp_path, INVENTORY)
     with open(tmp_path / "plan/configs/sa.cfg", "a") as file:
         for spp in (1, 10):
@@ -219,8 +220,11 @@ network = [
 """
     run_plan(tmp_path, INVENTORY, classes)
     fleet_plan = plan.load_plan(tmp_path / "plan")
-    selector = StepSelector(NetworkView(fleet_plan))
+    selector = StepSelector(NetworkView(fleet_plan), has_link_keys)
     for name, node in fleet_plan.inventory.items():
+        key_text = selector.format_planned_key_file(node) or ""
+        assert ("spp 10" in key_text) == (node.role == "grandmaster" or not has_link_keys)
+        (tmp_path / "plan/configs/sa.cfg").write_text(key_text)
         result = run_command(SYNCTREECTL, "config-digest", fleet_plan.get_config_path(name))
-        digest = selector.compute_digest(selector.builder.build_config(node), selector.planned_keys)
+        digest = selector.compute_planned_digest(node, selector.builder.build_config(node))
         assert digest._asdict().items() <= json.loads(result.stdout).items()

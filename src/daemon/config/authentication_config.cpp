@@ -4,14 +4,16 @@
 
 #include <map>
 
+#include "core/text_format.hpp"
 #include "daemon/config/address_values.hpp"
 #include "daemon/config/sa_file.hpp"
+#include "ptp/wire/link_keys.hpp"
 #include "util/toml/toml_reader.hpp"
 
 namespace synctree {
 namespace {
 
-constexpr std::size_t kMaxKeyFileSize = std::size_t{1} << 20;
+constexpr std::size_t kMaxKeyFileSize = std::size_t{4} << 20;
 /// Each packet is compared with all of them.
 constexpr std::size_t kMaxNetworkTableCount = 16;
 
@@ -30,7 +32,9 @@ class KeyFile {
     const auto spp = table.get_value("spp").to_integer<std::uint8_t>();
     const auto key_id = table.get_value("active_key_id").to_integer<std::uint32_t>();
     if (path_.empty()) table.throw_error("spp", "requires authentication.sa_file");
-    const auto association = std::ranges::find(associations_, spp, &SecurityAssociation::spp);
+    const auto association = std::ranges::find_if(associations_, [&](const auto& candidate) {
+      return candidate.spp == spp && !candidate.link_keys;
+    });
     if (association == associations_.end()) {
       table.throw_error("spp", fmt::format("must name an association in {}, got {}", path_, spp));
     }
@@ -40,6 +44,18 @@ class KeyFile {
     }
     return {.association = *association,
             .active_key_id = key_id,
+            .enforce = table.get_boolean("enforce", true)};
+  }
+
+  /// The file's [link_association] replaces the shared key that `table` selects.
+  [[nodiscard]] AuthenticationConfig select_node_keys(const TomlTable& table) const {
+    const auto association = std::ranges::find_if(
+        associations_, [](const auto& candidate) { return candidate.link_keys != nullptr; });
+    if (association == associations_.end()) return select_keys(table);
+    std::ignore = table.get_integer("spp", std::uint8_t{0});
+    std::ignore = table.get_integer("active_key_id", std::uint32_t{0});
+    return {.association = *association,
+            .active_key_id = association->link_keys->active_key_id,
             .enforce = table.get_boolean("enforce", true)};
   }
 
@@ -106,6 +122,28 @@ void read_peer_keys(const TomlTable& root, const KeyFile& keys, NodeConfig& node
   }
 }
 
+/// Rejects the key file of another node, with which this one could sign nothing.
+void check_link_keys(const TomlTable& table, const NodeConfig& node) {
+  if (!node.port.authentication || !node.port.authentication->association.link_keys) return;
+  const LinkKeys& links = *node.port.authentication->association.link_keys;
+  for (const LinkKey& key : links.keys) {
+    if (node.role != Role::kRadio && key.server_secret.empty()) {
+      table.throw_error("sa_file",
+                        fmt::format("must have a server line for link_key {}", key.key_id));
+    }
+    for (const ParentConfig& parent : node.parents) {
+      const IpAddress& address = parent.endpoint.address;
+      if (parent.ethernet || key.peer_secrets.contains(address) ||
+          &node.port.select_authentication(address) != &node.port.authentication) {
+        continue;
+      }
+      table.throw_error("sa_file",
+                        fmt::format("must have a peer line for the parent {} in link_key {}",
+                                    format_address(address), key.key_id));
+    }
+  }
+}
+
 }  // namespace
 
 void read_authentication(const TomlTable& root, const std::string& key_path, NodeConfig& node) {
@@ -113,9 +151,10 @@ void read_authentication(const TomlTable& root, const std::string& key_path, Nod
   const bool has_table = root.find_value("authentication").has_value();
   if (has_table && key_path.empty()) table.throw_error("sa_file", "is required");
   const KeyFile keys(key_path);
-  if (has_table) node.port.authentication = keys.select_keys(table);
+  if (has_table) node.port.authentication = keys.select_node_keys(table);
   read_port_keys(root, keys, node);
   read_peer_keys(root, keys, node);
+  check_link_keys(table, node);
 
   std::vector<IpNetwork> peer_networks = node.server.allowed_networks;
   for (const ParentConfig& parent : node.parents) {

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/config/config_reload.hpp"
+#include "ptp/wire/link_keys.hpp"
 #include "util/toml/toml_reader.hpp"
 
 namespace synctree {
@@ -60,15 +61,21 @@ std::string hash_entries(const Entries& entries, const auto& includes_path) {
   return format_hash(text, kDigestSize);
 }
 
-std::string format_key_fingerprints(std::vector<SecurityKey> keys) {
-  std::ranges::sort(keys, {}, &SecurityKey::key_id);
-  std::vector<std::string> items;
-  items.reserve(keys.size());
-  for (const SecurityKey& key : keys) {
+std::string format_key_fingerprints(const SecurityAssociation& association) {
+  std::map<std::uint32_t, std::string> fingerprints;
+  for (const SecurityKey& key : association.keys) {
     const std::string text = fmt::format("synctree key fingerprint {} {:02x}",
                                          fmt::underlying(key.algorithm), fmt::join(key.secret, ""));
-    items.push_back(fmt::format("{}:{}", key.key_id, format_hash(text, kFingerprintSize)));
+    fingerprints[key.key_id] = format_hash(text, kFingerprintSize);
   }
+  if (association.link_keys) {
+    for (const LinkKey& key : association.link_keys->keys)
+      fingerprints[key.key_id] = key.fingerprint;
+  }
+  std::vector<std::string> items;
+  items.reserve(fingerprints.size());
+  for (const auto& [key_id, fingerprint] : fingerprints)
+    items.push_back(fmt::format("{}:{}", key_id, fingerprint));
   return fmt::to_string(fmt::join(items, " "));
 }
 
@@ -82,17 +89,18 @@ ConfigDigest compute_config_digest(const TomlTable& root, const NodeConfig& node
   std::erase_if(entries, [&](const auto& entry) { return is_file_path(entry.first); });
   entries.erase("limits_edit_time_ms");
   if (const auto& authentication = node.port.authentication) {
-    result.keys = format_key_fingerprints(authentication->association.keys);
+    result.keys = format_key_fingerprints(authentication->association);
     entries["authentication.keys"] = '"' + result.keys + '"';
     entries["authentication.allow_mutable"] =
         fmt::to_string(authentication->association.allow_mutable);
+    if (const auto& links = authentication->association.link_keys)
+      entries["authentication.link_keys"] = '"' + format_hash(links->text, kDigestSize) + '"';
   }
   auto add_keys = [&, index = 0](const std::optional<AuthenticationConfig>& keys) mutable {
     const auto& own_keys = node.port.authentication;
     if (!keys || (own_keys && keys->association == own_keys->association)) return;
-    entries[fmt::format("authentication.other_keys.{}", index++)] =
-        fmt::format(R"("{} {}")", format_key_fingerprints(keys->association.keys),
-                    keys->association.allow_mutable);
+    entries[fmt::format("authentication.other_keys.{}", index++)] = fmt::format(
+        R"("{} {}")", format_key_fingerprints(keys->association), keys->association.allow_mutable);
   };
   for (const auto& entry : node.port.network_authentication) add_keys(entry.authentication);
   for (const EthernetPortConfig& port : node.ethernet_ports) add_keys(port.authentication);

@@ -10,7 +10,8 @@ class ObjectionTable {
   /// Replaces the client's earlier objection. An `offset_ns` of zero only removes that.
   void update_objection(MonotonicTime now, const ClientObjection& objection) {
     std::erase_if(objections_, [&](const ClientObjection& earlier) {
-      return earlier.client == objection.client || earlier.expiry <= now;
+      return (earlier.client == objection.client && earlier.address == objection.address) ||
+             earlier.expiry <= now;
     });
     if (objection.offset_ns == Interval{}) return;
     if (objections_.size() == kMaxCount) objections_.erase(objections_.begin());

@@ -85,7 +85,9 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
         !may_be_forged(port_, message)) {
       objections_.update_objection(
           now.monotonic,
-          {grantee->identity.clock_identity, message.objection_ns, grantee->delay_resp.expiry});
+          {grantee->identity.clock_identity, message.objection_ns, grantee->delay_resp.expiry,
+           port_.is_link_key(message.key_id) ? std::optional(packet.source.address)
+                                             : std::nullopt});
     }
   }
   rates_.update_limits(now.monotonic);

@@ -3,6 +3,7 @@
 
 #include <openssl/sha.h>
 
+#include <array>
 #include <cstdint>
 #include <span>
 
@@ -19,8 +20,14 @@ class HmacSha256 {
                    std::span<std::uint8_t, SHA256_DIGEST_LENGTH> mac) const;
 
  private:
-  SHA256_CTX inner_{};
-  SHA256_CTX outer_{};
+  /// The hash after one block. A server has two for each client, so they share a cache line.
+  using State = std::array<SHA_LONG, SHA256_DIGEST_LENGTH / sizeof(SHA_LONG)>;
+
+  [[nodiscard]] static State hash_key_block(std::span<const std::uint8_t> secret, std::uint8_t pad);
+  static void restore_state(const State& state, SHA256_CTX& context);
+
+  State inner_;
+  State outer_;
 };
 
 }  // namespace synctree

@@ -7,7 +7,6 @@
 #include "ptp/wire/codec.hpp"
 #include "ptp/wire/layout.hpp"
 #include "ptp/wire/message_signer.hpp"
-#include "ptp/wire/network_match.hpp"
 #include "ptp/wire/replay_guard.hpp"
 #include "ptp/wire/version_1_adapter.hpp"
 #include "telemetry/report_outbox.hpp"
@@ -114,7 +113,7 @@ void MessagePort::apply_own_config(const PortConfig& config) {
   signer_ =
       config.authentication ? std::make_unique<MessageSigner>(*config.authentication) : nullptr;
   if (config.authentication) {
-    peer_networks_ = config.authentication->peer_networks;
+    peer_networks_ = NetworkSet(config.authentication->peer_networks);
     enforces_authentication_ = config.authentication->enforce;
   }
   ++config_version_;
@@ -199,7 +198,7 @@ void MessagePort::send_reply(const Endpoint& destination, ReplyTemplate& encoded
     set_freshness(bytes.subspan(encoded.freshness_offset), replay_guard_->make_tlv(destination));
     ByteWriter writer(bytes);
     writer.reserve_bytes(encoded.size);
-    signer_->sign_message(writer);
+    if (!signer_->sign_message(writer, destination.address)) return;
   }
   OutgoingPacket packet{destination, Channel::kEvent, bytes, token};
   if (event_port != 0) packet.destination.event_port = event_port;
@@ -208,7 +207,13 @@ void MessagePort::send_reply(const Endpoint& destination, ReplyTemplate& encoded
 }
 
 void MessagePort::prefetch_peers(std::span<const Endpoint> sources) const {
-  if (signer_) replay_guard_->prefetch_peers(sources);
+  if (!signer_) return;
+  replay_guard_->prefetch_peers(sources);
+  signer_->prefetch_keys(sources);
+}
+
+bool MessagePort::is_link_key(std::uint32_t key_id) const {
+  return signer_ && signer_->is_link_key(key_id);
 }
 
 void MessagePort::expire_peers(MonotonicTime now) {
@@ -223,12 +228,13 @@ void MessagePort::expire_own_peers(MonotonicTime now) {
 }
 
 bool MessagePort::authenticate_message(const IncomingPacket& packet, Message& message) {
-  if (!contains_address(peer_networks_, packet.source.address)) return false;
+  if (!peer_networks_.contains(packet.source.address)) return false;
   if (!enforces_authentication_ && message.authentication.empty()) {
     ++counters_.unsigned_count;
     return true;
   }
-  const auto key_id = signer_->verify_message(packet.payload, message.authentication);
+  const auto key_id =
+      signer_->verify_message(packet.payload, message.authentication, packet.source.address);
   if (!key_id) {
     ++counters_.authentication_failure_count;
     return !enforces_authentication_;
@@ -270,7 +276,7 @@ void MessagePort::transmit_message(const Endpoint& destination, const Message& m
   if (get_channel(message.type) == Channel::kEvent) {
     pad_event_message(writer, message.event_format, is_signed ? signer_->get_tlv_size() : 0);
   }
-  if (is_signed) signer_->sign_message(writer);
+  if (is_signed && !signer_->sign_message(writer, destination.address)) return;
   ++counters_.sent_count;
   sink_.send_packet({destination, get_channel(message.type), writer.get_written_bytes(), token});
 }

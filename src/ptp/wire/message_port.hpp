@@ -7,6 +7,7 @@
 
 #include "core/packet.hpp"
 #include "ptp/wire/message.hpp"
+#include "ptp/wire/network_set.hpp"
 #include "ptp/wire/reply_template.hpp"
 #include "ptp/wire/security_association.hpp"
 
@@ -95,6 +96,8 @@ class MessagePort {
 
   [[nodiscard]] PortIdentity get_identity() const { return {identity_, port_number_}; }
   [[nodiscard]] bool has_keys() const { return signer_ != nullptr; }
+  /// Returns whether a message with `Message::key_id` proves its source address.
+  [[nodiscard]] bool is_link_key(std::uint32_t key_id) const;
   [[nodiscard]] PortCounters get_counters() const;
 
  private:
@@ -125,7 +128,7 @@ class MessagePort {
   std::unique_ptr<MessageSigner> signer_;  ///< Null without authentication.
   PortCounters counters_;
   std::unique_ptr<ReplayGuard> replay_guard_;
-  std::vector<IpNetwork> peer_networks_;
+  NetworkSet peer_networks_;
   std::vector<NetworkPort> network_ports_;
   std::uint64_t random_seed_;
 };

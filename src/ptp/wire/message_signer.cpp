@@ -43,6 +43,12 @@ MessageSigner::MessageSigner(const AuthenticationConfig& config)
       active_key_id_(config.active_key_id) {
   check_openssl_version(OpenSSL_version_num());
   for (const SecurityKey& key : config.association.keys) keys_.push_back(load_key(key));
+  if (const auto& links = config.association.link_keys) {
+    for (const LinkKey& key : links->keys) {
+      keys_.push_back({key.key_id, kShortIcvSize, {nullptr, EVP_MAC_CTX_free}});
+      keys_.back().links = std::make_unique<LinkKeyTable>(links, key);
+    }
+  }
   if (find_key(active_key_id_) == nullptr) {
     throw std::runtime_error(
         fmt::format("active_key_id {} is not a key of spp {}", active_key_id_, spp_));
@@ -53,8 +59,11 @@ std::size_t MessageSigner::get_tlv_size() {
   return layout::kTlvHeaderSize + kFixedValueSize + find_key(active_key_id_)->icv_size;
 }
 
-void MessageSigner::sign_message(ByteWriter& writer) {
+bool MessageSigner::sign_message(ByteWriter& writer, const IpAddress& peer) {
   Key& key = *find_key(active_key_id_);
+  const HmacSha256* hmac = key.hmac ? &*key.hmac : nullptr;
+  if (key.links) hmac = key.links->find_signing_key(peer);
+  if (key.links && hmac == nullptr) return false;
   ByteWriter value =
       layout::append_tlv(writer, layout::kAuthenticationTlv, kFixedValueSize + key.icv_size);
   value.write(spp_);
@@ -62,12 +71,14 @@ void MessageSigner::sign_message(ByteWriter& writer) {
   value.write(key.key_id);
   const auto message = writer.get_written_bytes();
   layout::set_message_length(message);
-  const Mac mac = compute_mac(key, message.first(message.size() - key.icv_size));
+  const Mac mac = compute_mac(key, hmac, message.first(message.size() - key.icv_size));
   value.write_bytes(std::span(mac).first(key.icv_size));
+  return true;
 }
 
-std::optional<std::uint32_t> MessageSigner::verify_message(
-    std::span<const std::uint8_t> payload, std::span<const std::uint8_t> tlv_value) {
+std::optional<std::uint32_t> MessageSigner::verify_message(std::span<const std::uint8_t> payload,
+                                                           std::span<const std::uint8_t> tlv_value,
+                                                           const IpAddress& peer) {
   ByteReader value(tlv_value);
   value.require(value.read<std::uint8_t>() == spp_);
   value.require(value.read<std::uint8_t>() == 0);
@@ -76,9 +87,26 @@ std::optional<std::uint32_t> MessageSigner::verify_message(
     return std::nullopt;
   }
   const auto icv = value.read_bytes(key->icv_size);
-  const Mac mac = compute_mac(*key, {payload.data(), icv.data()});
-  if (CRYPTO_memcmp(mac.data(), icv.data(), icv.size()) != 0) return std::nullopt;
-  return key->key_id;
+  const auto has_icv = [&](const HmacSha256* hmac) {
+    const Mac mac = compute_mac(*key, hmac, {payload.data(), icv.data()});
+    return CRYPTO_memcmp(mac.data(), icv.data(), icv.size()) == 0;
+  };
+  const bool is_valid =
+      key->links
+          ? key->links->matches_key(peer, [&](const HmacSha256& hmac) { return has_icv(&hmac); })
+          : has_icv(key->hmac ? &*key->hmac : nullptr);
+  return is_valid ? std::optional(key->key_id) : std::nullopt;
+}
+
+bool MessageSigner::is_link_key(std::uint32_t key_id) {
+  const Key* key = find_key(key_id);
+  return key != nullptr && key->links;
+}
+
+void MessageSigner::prefetch_keys(std::span<const Endpoint> sources) const {
+  for (const Key& key : keys_) {
+    if (key.links) key.links->prefetch_keys(sources);
+  }
 }
 
 MessageSigner::Key MessageSigner::load_key(const SecurityKey& key) {
@@ -109,7 +137,7 @@ MessageSigner::Key* MessageSigner::find_key(std::uint32_t key_id) {
   return key == keys_.end() ? nullptr : &*key;
 }
 
-MessageSigner::Mac MessageSigner::compute_mac(Key& key,
+MessageSigner::Mac MessageSigner::compute_mac(Key& key, const HmacSha256* hmac,
                                               std::span<const std::uint8_t> covered_bytes) const {
   constexpr std::array<std::uint8_t, sizeof(std::int64_t)> kZeroCorrection{};
   const std::array<std::span<const std::uint8_t>, 3> mutable_parts{
@@ -118,8 +146,8 @@ MessageSigner::Mac MessageSigner::compute_mac(Key& key,
   const std::span parts(allow_mutable_ ? mutable_parts.data() : &covered_bytes,
                         allow_mutable_ ? mutable_parts.size() : 1);
   Mac mac{};
-  if (key.hmac) {
-    key.hmac->compute_mac(parts, mac);
+  if (hmac != nullptr) {
+    hmac->compute_mac(parts, mac);
     return mac;
   }
   EVP_MAC_CTX* context = key.context.get();

@@ -122,7 +122,7 @@ ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Messa
   if (message.has_action(NegotiationAction::kCancel)) return check_cancel(message);
   const bool is_announce = message.type == MessageType::kAnnounce;
   if (!is_announce && !has_precise_timestamp(message)) return ReplayVerdict::kFresh;
-  const std::pair key{message.source_port, message.type};
+  const std::tuple key{source.address, message.source_port, message.type};
   if (third_party_streams_.size() >= kMaxEntryCount && !third_party_streams_.contains(key)) {
     return ReplayVerdict::kReplayed;
   }
@@ -137,7 +137,8 @@ ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Messa
   if (is_announce || message.type == MessageType::kDelayResp) return ReplayVerdict::kFresh;
 
   // Only a fresh Sync or Follow_Up can prove that the sender's counters have restarted.
-  const auto announce = third_party_streams_.find({message.source_port, MessageType::kAnnounce});
+  const auto announce =
+      third_party_streams_.find({source.address, message.source_port, MessageType::kAnnounce});
   if (announce != third_party_streams_.end()) {
     announce->second.recently_used = true;
     if (message.sequence_id < previous.sequence_id) third_party_streams_.erase(announce);

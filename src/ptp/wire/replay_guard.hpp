@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <map>
+#include <tuple>
 #include <unordered_map>
 #include <unordered_set>
 #include <utility>
@@ -97,7 +98,8 @@ class ReplayGuard {
   /// By this side's nonce, which a peer echoes from both of its ports, even if a NAT changes them.
   std::unordered_map<std::uint64_t, Peer> peers_;
   std::vector<std::uint64_t> challenged_hashes_;  ///< A direct-mapped cache.
-  std::map<std::pair<PortIdentity, MessageType>, ThirdPartyStream> third_party_streams_;
+  /// The identity is the sender's choice, so the address keeps it from blocking another's stream.
+  std::map<std::tuple<IpAddress, PortIdentity, MessageType>, ThirdPartyStream> third_party_streams_;
   /// Two generations of the signatures of third parties' CANCEL messages.
   std::unordered_set<std::size_t> cancel_hashes_;
   std::unordered_set<std::size_t> previous_cancel_hashes_;

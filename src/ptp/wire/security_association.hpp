@@ -2,12 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "ptp/wire/network_match.hpp"
 
 namespace synctree {
+
+struct LinkKeys;
 
 enum class MacAlgorithm : std::uint8_t {
   kHmacSha256Truncated,  ///< The first 128 bits of HMAC-SHA-256.
@@ -28,7 +31,8 @@ struct SecurityAssociation {
   std::uint8_t spp = 0;  ///< The security parameters pointer, which names the association.
   /// Leaves correctionField unprotected, so that transparent clocks without keys can update it.
   bool allow_mutable = false;
-  std::vector<SecurityKey> keys;  ///< A message signed with any of them is accepted.
+  std::vector<SecurityKey> keys;              ///< A message signed with any of them is accepted.
+  std::shared_ptr<const LinkKeys> link_keys;  ///< Null if all keys are shared.
 
   friend bool operator==(const SecurityAssociation&, const SecurityAssociation&) = default;
 };
