@@ -82,6 +82,8 @@ class PacketSink {
   /// Queues `packet` and never calls back into the sender. The packet may be lost, and its
   /// timestamp may be lost, late or out of order.
   virtual void send_packet(const OutgoingPacket& packet) = 0;
+  /// Starts to load what `send_packet` will read for packets to `destinations`.
+  virtual void prefetch_destinations(std::span<const Endpoint> /*destinations*/) const {}
 };
 
 }  // namespace synctree

@@ -191,6 +191,9 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
 
  private:
   void send_packet(const OutgoingPacket& packet) override { transport_.send_packet(packet); }
+  void prefetch_destinations(std::span<const Endpoint> destinations) const override {
+    transport_.prefetch_destinations(destinations);
+  }
   void send_frame(const OutgoingFrame& frame) override { frames_.enqueue_frame(frame); }
   bool publish_record(const ClockRecord& record) override {
     return phc_output_ ? phc_output_->publish_record(record) : page_writer_.publish_record(record);

@@ -72,7 +72,9 @@ TEST_F(FrameSenderDeathTest, DeliversJoinedMessagesAsSeparateDatagrams) {
     RecordingPort receiver({make_loopback_endpoint(2)});
     wait_for_receive_timestamps();
     wait_for_raw_batch(sender, receiver);
-    expect_separate_general_datagrams(sender, receiver);
+    const std::uint64_t frame_count = sender.transport.get_counters().raw_frame_count;
+    expect_separate_general_datagrams(sender, receiver, /*uses_ring=*/true);
+    EXPECT_EQ(sender.transport.get_counters().raw_frame_count, frame_count + 1);
   });
 }
 

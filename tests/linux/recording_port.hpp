@@ -130,7 +130,8 @@ inline void expect_timestamps_only_for_tokens(RecordingPort& sender, RecordingPo
 }
 
 /// Sends a Delay_Resp to both ports, and a Follow_Up to both when a timestamp arrives.
-inline void expect_separate_general_datagrams(RecordingPort& sender, RecordingPort& receiver) {
+inline void expect_separate_general_datagrams(RecordingPort& sender, RecordingPort& receiver,
+                                              bool uses_ring = false) {
   const std::vector<std::uint8_t> delay_resp(54, static_cast<int>(MessageType::kDelayResp));
   const std::vector<std::uint8_t> follow_up(44, static_cast<int>(MessageType::kFollowUp));
   const auto send_to_both = [&](std::span<const std::uint8_t> payload) {
@@ -139,7 +140,10 @@ inline void expect_separate_general_datagrams(RecordingPort& sender, RecordingPo
   };
   sender.timestamp_callback = [&] {
     send_to_both(follow_up);
-    EXPECT_EQ(sender.loop.get_packet_buffers().general_batch.get_header(1).msg_iovlen, 2);
+    // The second message is that to `receiver`, unless that is in the transmit ring.
+    SendBatch& batch = sender.loop.get_packet_buffers().general_batch;
+    ASSERT_EQ(batch.size(), uses_ring ? 1 : 2);
+    EXPECT_EQ(batch.get_segments(batch.size() - 1).size(), 2);
   };
   send_to_both(delay_resp);
   sender.send_packet(make_loopback_endpoint(3), 1);

@@ -58,7 +58,9 @@ void UdpPath::receive_timestamps(Node& node) {
       const auto* frame_report =
           batch.find_control_message<sock_extended_err>(index, SOL_PACKET, PACKET_TX_TIMESTAMP);
       const auto token = timestamp_table_.take_token(
-          frame_report != nullptr ? frame_report->ee_data : batch.find_timestamp_id(index).value());
+          frame_report != nullptr
+              ? frame_report->ee_data
+              : batch.parse_transmit_report(index, TimestampMode::kSoftware).id);
       const auto time = oscillator.convert_timestamp(
           batch.find_timestamp(index, TimestampMode::kSoftware).value(),
           PacketDirection::kTransmit);

@@ -50,14 +50,4 @@ void Oscillator::prepare_conversion() {
   }
 }
 
-std::optional<OscillatorTime> Oscillator::convert_timestamp(Duration timestamp,
-                                                            PacketDirection direction) const {
-  if (adjustment_log_ != nullptr) return adjustment_log_->convert_timestamp(PhcTime{timestamp});
-  if (!converter_) return OscillatorTime{timestamp};
-  const auto converted = converter_->convert_timestamp(timestamp);
-  if (!converted) return std::nullopt;
-  return direction == PacketDirection::kReceive ? converted->raw_time + converted->uncertainty
-                                                : converted->raw_time - converted->uncertainty;
-}
-
 }  // namespace synctree

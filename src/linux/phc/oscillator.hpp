@@ -36,7 +36,14 @@ class Oscillator {
   /// uncertainty makes a receive time later and a transmit time earlier. It thus acts as queueing
   /// delay, which the bound tolerates.
   [[nodiscard]] std::optional<OscillatorTime> convert_timestamp(Duration timestamp,
-                                                                PacketDirection direction) const;
+                                                                PacketDirection direction) const {
+    if (adjustment_log_ != nullptr) return adjustment_log_->convert_timestamp(PhcTime{timestamp});
+    if (!converter_) return OscillatorTime{timestamp};
+    const auto converted = converter_->convert_timestamp(timestamp);
+    if (!converted) return std::nullopt;
+    return direction == PacketDirection::kReceive ? converted->raw_time + converted->uncertainty
+                                                  : converted->raw_time - converted->uncertainty;
+  }
 
   [[nodiscard]] clockid_t get_clock_id() const { return clock_id_; }
   /// Returns the path of the PHC, or an empty string with software timestamps.

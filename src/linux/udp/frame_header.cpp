@@ -16,12 +16,6 @@ constexpr std::uint32_t kIpv6Version = 0x6000'0000;
 constexpr unsigned kIpv6DscpShift = 22;
 constexpr unsigned kDscpMask = 0x3F;
 
-/// Returns the 4 or 16 bytes that an IP header has for `address`.
-std::span<const std::uint8_t> get_wire_bytes(const IpAddress& address) {
-  return std::span(address).last(get_address_family(address) == AF_INET ? sizeof(in_addr)
-                                                                        : sizeof(in6_addr));
-}
-
 std::uint32_t sum_words(std::span<const std::uint8_t> bytes) {
   std::uint32_t sum = 0;
   for (std::size_t index = 0; index + 1 < bytes.size(); index += 2)
@@ -84,16 +78,21 @@ void read_ipv6_header(ByteReader& reader, FrameHeader& header) {
   read_field(reader, header.destination_address);
 }
 
-}  // namespace
-
-void write_frame_header(ByteWriter& writer, const FrameHeader& header, std::size_t payload_size) {
-  const auto source = get_wire_bytes(header.source_address);
-  const auto destination = get_wire_bytes(header.destination_address);
+/// With a constant `kAddressSize`, every offset is constant.
+template <std::size_t kAddressSize>
+[[gnu::flatten]] void write_headers(ByteWriter& frame_writer, const FrameHeader& header,
+                                    std::size_t payload_size) {
+  constexpr bool kIsIpv4 = kAddressSize == sizeof(in_addr);
+  constexpr std::size_t kSize =
+      ETH_HLEN + (kIsIpv4 ? sizeof(iphdr) : sizeof(ip6_hdr)) + sizeof(udphdr);
+  ByteWriter writer(frame_writer.reserve_bytes(kSize));
+  const auto source = std::span(header.source_address).template last<kAddressSize>();
+  const auto destination = std::span(header.destination_address).template last<kAddressSize>();
   const std::uint32_t address_sum = sum_words(source) + sum_words(destination);
   const auto udp_size = static_cast<std::uint16_t>(sizeof(udphdr) + payload_size);
   writer.write_bytes(header.destination_mac);
   writer.write_bytes(header.source_mac);
-  if (source.size() == sizeof(in_addr)) {
+  if constexpr (kIsIpv4) {
     writer.write<std::uint16_t>(ETHERTYPE_IP);
     write_ipv4_fields(writer, header.dscp, udp_size, address_sum);
   } else {
@@ -108,9 +107,20 @@ void write_frame_header(ByteWriter& writer, const FrameHeader& header, std::size
   writer.write(fold_sum(address_sum + IPPROTO_UDP + udp_size));
 }
 
+}  // namespace
+
+void write_frame_header(ByteWriter& writer, const FrameHeader& header, std::size_t payload_size) {
+  if (get_address_family(header.source_address) == AF_INET) {
+    write_headers<sizeof(in_addr)>(writer, header, payload_size);
+  } else {
+    write_headers<sizeof(in6_addr)>(writer, header, payload_size);
+  }
+}
+
 std::optional<FrameHeader> parse_frame_header(std::span<const std::uint8_t> frame) {
   ByteReader reader(frame);
-  FrameHeader header;
+  std::optional<FrameHeader> result(std::in_place);  // A copy would stall on its recent stores.
+  FrameHeader& header = *result;
   read_field(reader, header.destination_mac);
   read_field(reader, header.source_mac);
   if (const auto ether_type = reader.read<std::uint16_t>(); ether_type == ETHERTYPE_IP) {
@@ -121,7 +131,8 @@ std::optional<FrameHeader> parse_frame_header(std::span<const std::uint8_t> fram
   }
   header.source_port = reader.read<std::uint16_t>();
   header.destination_port = reader.read<std::uint16_t>();
-  return reader.is_valid() ? std::optional{header} : std::nullopt;
+  if (!reader.is_valid()) result.reset();
+  return result;
 }
 
 std::span<const std::uint8_t> extract_udp_payload(std::span<const std::uint8_t> frame,

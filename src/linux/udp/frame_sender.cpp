@@ -16,6 +16,8 @@ constexpr Duration kRetryInterval = 1s;
 constexpr unsigned kSlotSize = 512;
 // A slot is in use until the NIC has sent its frame. While none is free, messages go by UDP.
 constexpr unsigned kSlotCount = 256;
+// In slots. One is written in about the time of a cache miss.
+constexpr std::size_t kPrefetchDistance = 2;
 
 /// The kernel's virtio_net_hdr, whose header file is not valid C++.
 struct OffloadHeader {
@@ -28,30 +30,27 @@ struct OffloadHeader {
 };
 
 constexpr std::size_t kDataOffset = TPACKET2_HDRLEN - sizeof(sockaddr_ll);
-constexpr std::size_t kSlotOverhead = kDataOffset + sizeof(OffloadHeader) + FrameHeader::kMaxSize;
+constexpr std::size_t kFrameOffset = kDataOffset + sizeof(OffloadHeader);
+constexpr std::size_t kMaxPayloadSize = kSlotSize - kFrameOffset - FrameHeader::kMaxSize;
 
-/// Returns the size of the data in `slot`, or 0 if `segments` are too long.
-std::size_t write_frame(std::span<std::uint8_t> slot, const FrameHeader& header,
-                        std::span<const iovec> segments) {
-  std::size_t payload_size = 0;
-  for (const iovec& segment : segments) payload_size += segment.iov_len;
-  if (kSlotOverhead + payload_size > slot.size()) return 0;
-  ByteWriter writer(slot.subspan(kDataOffset + sizeof(OffloadHeader)));
+/// Writes all that precedes a payload in slot `index`, and returns the size of the frame's headers.
+/// `segment_size` is that of the first of two datagrams, or 0.
+std::size_t write_headers(const PacketRing& ring, std::size_t index, const FrameHeader& header,
+                          std::size_t payload_size, std::size_t segment_size = 0) {
+  const auto slot = ring.get_slot(index);
+  ByteWriter writer(slot.subspan(kFrameOffset));
   write_frame_header(writer, header, payload_size);
   const std::size_t header_size = writer.get_written_bytes().size();
-  for (const iovec& segment : segments) {
-    writer.write_bytes({static_cast<const std::uint8_t*>(segment.iov_base), segment.iov_len});
-  }
-  OffloadHeader offload{.flags = kChecksumOffloadFlag,
-                        .copied_size = static_cast<std::uint16_t>(header_size + payload_size),
-                        .checksum_start = static_cast<std::uint16_t>(header_size - sizeof(udphdr)),
-                        .checksum_offset = offsetof(udphdr, check)};
-  if (segments.size() > 1) {
-    offload.segmentation_type = kUdpSegmentation;
-    offload.segment_size = static_cast<std::uint16_t>(segments[0].iov_len);
-  }
+  const OffloadHeader offload{
+      .flags = kChecksumOffloadFlag,
+      .segmentation_type = segment_size > 0 ? kUdpSegmentation : std::uint8_t{0},
+      .copied_size = static_cast<std::uint16_t>(header_size + payload_size),
+      .segment_size = static_cast<std::uint16_t>(segment_size),
+      .checksum_start = static_cast<std::uint16_t>(header_size - sizeof(udphdr)),
+      .checksum_offset = offsetof(udphdr, check)};
   std::memcpy(&slot[kDataOffset], &offload, sizeof(offload));
-  return sizeof(offload) + offload.copied_size;
+  ring.get_header(index).tp_len = sizeof(offload) + offload.copied_size;
+  return header_size;
 }
 
 FileDescriptor create_transmit_socket() {
@@ -67,7 +66,6 @@ FrameSender::PacketSocket::PacketSocket(const RuntimeConfig& config, Channel cha
     : descriptor(create_transmit_socket()),
       ring(descriptor.get(), kSlotSize, kSlotCount),
       interface_index(static_cast<int>(find_interface_index(config.interface_name))),
-      port_offset(get_port({.event_port = 0}, channel)),
       header{.dscp = channel == Channel::kEvent ? config.event_dscp : config.general_dscp,
              .source_port = get_port(config.bind_endpoint, channel)} {
   bind_interface();
@@ -110,7 +108,6 @@ std::size_t FrameSender::PacketSocket::send_frames(std::size_t count, bool is_st
 FrameSender::FrameSender(const RuntimeConfig& config)
     : event_socket_(config, Channel::kEvent),
       general_socket_(config, Channel::kGeneral),
-      bound_address_(config.bind_endpoint.address),
       timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
   set_timestamping_flags(get_event_descriptor(), timestamping_flags_);
 }
@@ -130,44 +127,103 @@ void FrameSender::learn_next_hop(std::span<const std::uint8_t> frame, MonotonicT
   }
 }
 
-void FrameSender::prefetch_message(Channel channel, std::size_t index, const Endpoint& destination,
-                                   std::size_t payload_size) const {
-  next_hops_.prefetch_entry(destination);
-  const auto slot =
-      (channel == Channel::kEvent ? event_socket_ : general_socket_).ring.get_slot(index);
-  prefetch_bytes(std::as_bytes(slot.first(std::min(kSlotOverhead + payload_size, slot.size()))));
+bool FrameSender::append_packet(const OutgoingPacket& packet, std::size_t padding_size,
+                                const IpAddress& local_address, MonotonicTime now) {
+  PacketSocket& socket = get_socket(packet.channel);
+  const std::size_t index = socket.frames.size();
+  const std::size_t payload_size = packet.payload.size() + padding_size;
+  const MacAddress* const next_hop =
+      next_hops_.find_next_hop(packet.destination, local_address, now);
+  if (next_hop == nullptr || now < socket.retry_time || payload_size > kMaxPayloadSize ||
+      (socket.ring.load_status(index) & TP_STATUS_SENDING) != 0) {
+    return false;
+  }
+  prefetch_bytes(std::as_bytes(socket.ring.get_slot(index + kPrefetchDistance)
+                                   .first(kSlotSize - kMaxPayloadSize + payload_size)));
+  FrameHeader& header = socket.header;
+  header.destination_mac = *next_hop;
+  header.source_address = local_address;
+  header.destination_address = packet.destination.address;
+  header.destination_port = get_port(packet.destination, packet.channel);
+  const std::size_t header_size = write_headers(socket.ring, index, header, payload_size);
+  const auto payload =
+      socket.ring.get_slot(index).subspan(kFrameOffset + header_size, payload_size);
+  std::fill_n(std::ranges::copy(packet.payload, payload.begin()).out, padding_size, 0);
+  QueuedFrame& frame = socket.frames.emplace_back();
+  frame.packet = packet;
+  if (packet.channel == Channel::kGeneral) frame.packet.token = 0;
+  frame.packet.payload = payload.first(packet.payload.size());
+  frame.header_size = header_size;
+  frame.padding_size = padding_size;
+  return true;
 }
 
-MessageSet FrameSender::send_messages(const SendBatch& batch, Channel channel, MonotonicTime now) {
-  const bool is_event = channel == Channel::kEvent;
-  PacketSocket& socket = is_event ? event_socket_ : general_socket_;
-  if (now < socket.retry_time) return {};
-  const auto is_stamped = [&](std::size_t index) {
-    return is_event && batch.get_token(index) != 0;
-  };
-  const IndexList indexes = write_frames(socket, batch, now);
-  if (is_event) update_frame_reports();
-  MessageSet sent_messages;
-  // One call stamps all of its frames or none.
-  for (auto first = indexes.begin(); first != indexes.end();) {
-    const bool is_run_stamped = is_stamped(*first);
-    const auto last = std::ranges::find(first, indexes.end(), !is_run_stamped, is_stamped);
-    for (std::size_t count = socket.send_frames(last - first, is_run_stamped, now); count > 0;
+bool FrameSender::append_segment(const OutgoingPacket& packet) {
+  auto& frames = general_socket_.frames;
+  for (std::size_t offset = 0; offset < frames.size(); ++offset) {
+    const std::size_t index = (segment_search_index_ + offset) % frames.size();
+    QueuedFrame& frame = frames[index];
+    const std::size_t first_size = frame.packet.payload.size();
+    const std::size_t payload_size = first_size + packet.payload.size();
+    if (!frame.second_segment.empty() || first_size < packet.payload.size() ||
+        payload_size > kMaxPayloadSize ||
+        std::is_neq(frame.packet.destination <=> packet.destination)) {
+      continue;
+    }
+    const auto bytes = general_socket_.ring.get_slot(index).subspan(kFrameOffset);
+    const FrameHeader header = parse_frame_header(bytes).value();
+    write_headers(general_socket_.ring, index, header, payload_size, first_size);
+    const auto segment = bytes.subspan(frame.header_size + first_size, packet.payload.size());
+    std::ranges::copy(packet.payload, segment.begin());
+    frame.second_segment = segment;
+    segment_search_index_ = index + 1;
+    return true;
+  }
+  return false;
+}
+
+void FrameSender::send_frames(
+    Channel channel, MonotonicTime now, RuntimeCounters& counters,
+    const std::function<void(const OutgoingPacket&)>& handle_unsent_packet) {
+  PacketSocket& socket = get_socket(channel);
+  if (socket.frames.empty()) return;
+  if (channel == Channel::kEvent) update_frame_reports();
+  const std::span frames(socket.frames.data(), socket.frames.size());
+  const std::size_t sent_count = send_runs(socket, now);
+  counters.raw_frame_count += sent_count;
+  counters.requested_transmit_timestamp_count +=
+      std::ranges::count_if(frames.first(sent_count), &QueuedFrame::is_stamped);
+  for (const QueuedFrame& frame : frames.subspan(sent_count)) {
+    handle_unsent_packet(frame.packet);
+    if (!frame.second_segment.empty())
+      handle_unsent_packet({frame.packet.destination, channel, frame.second_segment});
+  }
+  socket.frames.clear();
+  if (channel == Channel::kGeneral) segment_search_index_ = 0;
+}
+
+// One call stamps all of its frames or none.
+std::size_t FrameSender::send_runs(PacketSocket& socket, MonotonicTime now) {
+  auto first = socket.frames.begin();
+  while (first != socket.frames.end()) {
+    const bool is_stamped = first->is_stamped();
+    const auto last =
+        std::ranges::find(first, socket.frames.end(), !is_stamped, &QueuedFrame::is_stamped);
+    for (std::size_t count = socket.send_frames(last - first, is_stamped, now); count > 0;
          --count, ++first) {
-      sent_messages.set(*first);
-      if (is_run_stamped)
-        timestamp_table_.record_send(batch.get_token(*first), now, batch.get_payload(*first));
+      if (is_stamped)
+        timestamp_table_.record_send(first->packet.token, now, first->get_padded_payload());
     }
     if (first == last) continue;
-    if (is_run_stamped) {
+    if (is_stamped) {
       // The failed frame may have consumed a timestamp identifier, and may even be stamped.
-      timestamp_table_.record_send(0, now, batch.get_payload(*first));
+      timestamp_table_.record_send(0, now, first->get_padded_payload());
       restart_timestamp_counter(get_event_descriptor(), timestamping_flags_);
       timestamp_table_.restart_counter();
     }
     break;
   }
-  return sent_messages;
+  return first - socket.frames.begin();
 }
 
 void FrameSender::update_frame_reports() {
@@ -175,30 +231,6 @@ void FrameSender::update_frame_reports() {
                                         timestamp_table_.needs_frames());
   if (std::exchange(timestamping_flags_, flags) != flags)
     set_timestamping_flags(get_event_descriptor(), flags);
-}
-
-FrameSender::IndexList FrameSender::write_frames(const PacketSocket& socket, const SendBatch& batch,
-                                                 MonotonicTime now) const {
-  FrameHeader header = socket.header;
-  IndexList indexes;
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    if ((socket.ring.load_status(indexes.size()) & TP_STATUS_SENDING) != 0) break;
-    header.destination_address = batch.get_destination(index).get_ip_address();
-    header.destination_port = batch.get_destination(index).get_port();
-    const auto& origin = batch.find_origin(index);
-    header.source_address = origin ? origin->address : bound_address_;
-    const Endpoint client{header.destination_address,
-                          static_cast<std::uint16_t>(header.destination_port - socket.port_offset)};
-    const MacAddress* const next_hop = next_hops_.find_next_hop(client, header.source_address, now);
-    if (next_hop == nullptr) continue;
-    header.destination_mac = *next_hop;
-    const std::size_t size =
-        write_frame(socket.ring.get_slot(indexes.size()), header, batch.get_segments(index));
-    if (size == 0) continue;
-    socket.ring.get_header(indexes.size()).tp_len = size;
-    indexes.push_back(index);
-  }
-  return indexes;
 }
 
 }  // namespace synctree

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/static_vector.hpp>
+#include <functional>
 
 #include "linux/udp/next_hop_cache.hpp"
 #include "linux/udp/packet_buffers.hpp"
@@ -29,17 +30,37 @@ class FrameSender {
   /// `frame` is an event packet of the UDP socket, as its transmit timestamp returns it. A frame
   /// that was encrypted, encapsulated or sent from another port or interface is ignored.
   void learn_next_hop(std::span<const std::uint8_t> frame, MonotonicTime now);
-  /// Starts to load what `send_messages` needs for message `index` of a batch.
-  void prefetch_message(Channel channel, std::size_t index, const Endpoint& destination,
-                        std::size_t payload_size) const;
-  /// Sends the messages of `batch` whose next hop is known. Returns those that were sent.
-  [[nodiscard]] MessageSet send_messages(const SendBatch& batch, Channel channel,
-                                         MonotonicTime now);
+  /// Starts to load what `append_packet` needs for a packet to `client`.
+  void prefetch_next_hop(const Endpoint& client) const { next_hops_.prefetch_entry(client); }
+
+  /// Writes `packet` and `padding_size` zero bytes into the ring of its channel, which must not be
+  /// full. Returns false if it needs the UDP socket.
+  [[nodiscard]] bool append_packet(const OutgoingPacket& packet, std::size_t padding_size,
+                                   const IpAddress& local_address, MonotonicTime now);
+  /// Like `SendBatch::append_segment`, for a general packet.
+  [[nodiscard]] bool append_segment(const OutgoingPacket& packet);
+  [[nodiscard]] bool is_full(Channel channel) { return get_socket(channel).is_full(); }
+  /// Sends the appended frames in order, and removes them. Passes each datagram from the first
+  /// failure on to `handle_unsent_packet`, which must not append.
+  void send_frames(Channel channel, MonotonicTime now, RuntimeCounters& counters,
+                   const std::function<void(const OutgoingPacket&)>& handle_unsent_packet);
 
   [[nodiscard]] int get_event_descriptor() const { return event_socket_.descriptor.get(); }
   [[nodiscard]] TransmitTimestampTable& get_timestamp_table() { return timestamp_table_; }
 
  private:
+  struct QueuedFrame {
+    OutgoingPacket packet;  ///< Its payload is in the ring.
+    std::uint32_t header_size = 0;
+    std::uint32_t padding_size = 0;
+    std::span<const std::uint8_t> second_segment;
+
+    [[nodiscard]] bool is_stamped() const { return packet.token != 0; }
+    [[nodiscard]] std::span<const std::uint8_t> get_padded_payload() const {
+      return {packet.payload.data(), packet.payload.size() + padding_size};
+    }
+  };
+
   struct PacketSocket {
     PacketSocket(const RuntimeConfig& config, Channel channel);
 
@@ -47,26 +68,29 @@ class FrameSender {
     /// Sends the first `count` frames of `ring`. Returns how many were sent, and may set
     /// `retry_time` if that is fewer.
     std::size_t send_frames(std::size_t count, bool is_stamped, MonotonicTime now);
+    [[nodiscard]] bool is_full() const { return frames.size() == kBatchCapacity; }
 
     FileDescriptor descriptor;
     PacketRing ring;
     int interface_index;
-    int port_offset;           ///< This channel's port minus the event port.
-    FrameHeader header;        ///< Without the IP addresses and the destination.
+    FrameHeader header;        ///< Its IP addresses and destination are those of the last frame.
     MonotonicTime retry_time;  ///< After a failure, the socket is unused until this time.
+    /// One for each of the first slots of `ring`.
+    boost::container::static_vector<QueuedFrame, kBatchCapacity> frames;
   };
-  using IndexList = boost::container::static_vector<std::size_t, kBatchCapacity>;
 
-  /// Writes a frame for each message that needs no UDP socket. Returns their indexes in `batch`.
-  [[nodiscard]] IndexList write_frames(const PacketSocket& socket, const SendBatch& batch,
-                                       MonotonicTime now) const;
-
+  [[nodiscard]] PacketSocket& get_socket(Channel channel) {
+    return channel == Channel::kEvent ? event_socket_ : general_socket_;
+  }
+  /// Returns how many of the frames of `socket` were sent.
+  [[nodiscard]] std::size_t send_runs(PacketSocket& socket, MonotonicTime now);
   /// Makes each timestamp come with its frame, while the table needs that.
   void update_frame_reports();
 
   PacketSocket event_socket_;
   PacketSocket general_socket_;
-  IpAddress bound_address_;
+  /// Most segments arrive in the order of their messages, so a search starts after the last match.
+  std::size_t segment_search_index_ = 0;
   int timestamping_flags_;
   TransmitTimestampTable timestamp_table_{TransmitTimestampTable::kServerCapacity};
   NextHopCache next_hops_{std::random_device{}()};

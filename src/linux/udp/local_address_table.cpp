@@ -35,15 +35,12 @@ bool LocalAddressTable::record_arrival(const LocalAddress& local, Endpoint& sour
 
 std::optional<LocalAddress> LocalAddressTable::find_origin(const Endpoint& destination) const {
   if (!is_enabled_ && destination.interface_index == 0) return std::nullopt;
-  LocalAddress origin{bound_address_, destination.interface_index};
+  LocalAddress origin{find_address(destination), destination.interface_index};
   if (origin.interface_index == 0 && !interface_indices_.empty()) {
     origin.interface_index = interface_indices_.front();
   }
-  if (destination.local_address_index != 0) {
-    origin.address = addresses_.at(destination.local_address_index - 1);
-  } else if (origin.address == IpAddress{} && get_address_family(destination.address) == AF_INET) {
+  if (origin.address == IpAddress{} && get_address_family(destination.address) == AF_INET)
     origin.address = kIpv4AnyAddress;
-  }
   return origin;
 }
 

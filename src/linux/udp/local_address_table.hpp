@@ -26,6 +26,12 @@ class LocalAddressTable {
   [[nodiscard]] bool record_arrival(const LocalAddress& local, Endpoint& source);
   /// Returns where a packet to `destination` must leave, or nothing if the kernel selects that.
   [[nodiscard]] std::optional<LocalAddress> find_origin(const Endpoint& destination) const;
+  /// Returns the source address of a packet to `destination`, or the wildcard address.
+  [[nodiscard]] const IpAddress& find_address(const Endpoint& destination) const {
+    return destination.local_address_index == 0
+               ? bound_address_
+               : addresses_.at(destination.local_address_index - 1);
+  }
   /// Returns the packet information that makes a packet leave at `find_origin`.
   [[nodiscard]] std::optional<LocalAddress> select_packet_info(const Endpoint& destination) const;
 

@@ -24,6 +24,19 @@ void append_packet_info(msghdr& header, sa_family_t family, const LocalAddress& 
   }
 }
 
+Duration select_timestamp(const scm_timestamping& timestamps, TimestampMode mode) {
+  return to_duration(timestamps.ts[mode == TimestampMode::kHardware ? 2 : 0]);
+}
+
+const sock_extended_err* get_extended_error(const cmsghdr& control) {
+  const int type = control.cmsg_level == SOL_PACKET ? PACKET_TX_TIMESTAMP
+                   : control.cmsg_level == SOL_IP   ? IP_RECVERR
+                                                    : IPV6_RECVERR;
+  return control.cmsg_level == SOL_SOCKET
+             ? nullptr
+             : get_control_value<sock_extended_err>(control, control.cmsg_level, type);
+}
+
 }  // namespace
 
 ReceiveBatch::ReceiveBatch() {
@@ -38,6 +51,25 @@ ReceiveBatch::ReceiveBatch() {
 }
 
 std::size_t ReceiveBatch::receive_messages(int descriptor, int flags) {
+  select_fields(Fields::kAll);
+  return receive_fields(descriptor, flags);
+}
+
+std::size_t ReceiveBatch::receive_reports(int descriptor, bool needs_payloads) {
+  select_fields(needs_payloads ? Fields::kAll : Fields::kControl);
+  return receive_fields(descriptor, MSG_ERRQUEUE);
+}
+
+void ReceiveBatch::select_fields(Fields fields) {
+  if (std::exchange(fields_, fields) == fields) return;
+  for (std::size_t index = 0; index < kBatchCapacity; ++index) {
+    headers_[index].msg_hdr.msg_name = fields == Fields::kAll ? &entries_[index].source : nullptr;
+    headers_[index].msg_hdr.msg_iovlen = fields == Fields::kAll ? 1 : 0;
+  }
+  size_ = kBatchCapacity;
+}
+
+std::size_t ReceiveBatch::receive_fields(int descriptor, int flags) {
   for (mmsghdr& header : std::span(headers_).first(size_)) {
     header.msg_hdr.msg_namelen = sizeof(Entry::source);
     header.msg_hdr.msg_controllen = sizeof(Entry::control);
@@ -52,7 +84,7 @@ std::optional<Duration> ReceiveBatch::find_timestamp(std::size_t index, Timestam
   const auto* timestamps =
       find_control_message<scm_timestamping>(index, SOL_SOCKET, SCM_TIMESTAMPING);
   if (timestamps == nullptr) return std::nullopt;
-  const Duration timestamp = to_duration(timestamps->ts[mode == TimestampMode::kHardware ? 2 : 0]);
+  const Duration timestamp = select_timestamp(*timestamps, mode);
   if (timestamp == 0ns) return std::nullopt;
   return timestamp;
 }
@@ -67,17 +99,22 @@ std::optional<LocalAddress> ReceiveBatch::find_local_address(std::size_t index) 
   return LocalAddress{local.get_ip_address(), static_cast<std::uint32_t>(info->ipi_ifindex)};
 }
 
-std::optional<std::uint32_t> ReceiveBatch::find_timestamp_id(std::size_t index, bool is_probe) {
-  for (const auto& [level, type] : {std::pair{SOL_IP, IP_RECVERR},
-                                    {SOL_IPV6, IPV6_RECVERR},
-                                    {SOL_PACKET, PACKET_TX_TIMESTAMP}}) {
-    const auto* error = find_control_message<sock_extended_err>(index, level, type);
-    if (error != nullptr && error->ee_origin == SO_EE_ORIGIN_TIMESTAMPING &&
-        (error->ee_info == SCM_TSTAMP_SCHED) == is_probe) {
-      return error->ee_data;
+TransmitReport ReceiveBatch::parse_transmit_report(std::size_t index, TimestampMode mode) {
+  TransmitReport report;
+  msghdr& header = headers_[index].msg_hdr;
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (const auto* timestamps =
+            get_control_value<scm_timestamping>(*control, SOL_SOCKET, SCM_TIMESTAMPING)) {
+      report.timestamp = select_timestamp(*timestamps, mode);
+    } else if (const auto* error = get_extended_error(*control);
+               error != nullptr && error->ee_origin == SO_EE_ORIGIN_TIMESTAMPING) {
+      report.id = error->ee_data;
+      report.kind = error->ee_info == SCM_TSTAMP_SCHED ? TransmitReport::Kind::kProbe
+                                                       : TransmitReport::Kind::kPacket;
     }
   }
-  return std::nullopt;
+  return report;
 }
 
 // User-provided, so that value initialization leaves `payloads_` untouched.
@@ -137,16 +174,6 @@ bool SendBatch::send_unsegmented(int descriptor, std::size_t index) const {
     header.msg_iov = const_cast<iovec*>(&segment);
     return ::sendmsg(descriptor, &header, MSG_DONTWAIT) >= 0;
   });
-}
-
-void SendBatch::erase_messages(MessageSet messages) {
-  const std::size_t previous_size = std::exchange(size_, 0);
-  for (std::size_t index = 0; index < previous_size; ++index) {
-    if (messages[index]) continue;
-    headers_[size_] = headers_[index];
-    origins_[size_] = origins_[index];
-    tokens_[size_++] = tokens_[index];
-  }
 }
 
 int SendBatch::send_messages(int descriptor, std::size_t first_index) {

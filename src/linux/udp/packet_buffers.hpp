@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -22,9 +21,6 @@ inline constexpr std::size_t kMaxDatagramSize = 1984;
 /// A Delay_Resp and a Follow_Up.
 inline constexpr std::size_t kMaxSegmentCount = 2;
 
-/// Indexes of messages in a batch.
-using MessageSet = std::bitset<kBatchCapacity>;
-
 /// Where a packet arrives or leaves. For a send, the kernel selects each part that is zero.
 struct LocalAddress {
   IpAddress address{};
@@ -32,6 +28,26 @@ struct LocalAddress {
 
   friend auto operator<=>(const LocalAddress&, const LocalAddress&) = default;
 };
+
+struct TransmitReport {
+  enum class Kind : std::uint8_t {
+    kNone,  ///< The message is no report of a timestamp.
+    kPacket,
+    kProbe,  ///< Of `send_counter_probe`.
+  };
+
+  Kind kind = Kind::kNone;
+  std::uint32_t id = 0;  ///< The value of SOF_TIMESTAMPING_OPT_ID.
+  Duration timestamp{};  ///< As of `find_timestamp`, or zero.
+};
+
+/// Returns null unless `control` has `level`, `type` and the size of a `Value`.
+template <typename Value>
+[[nodiscard]] const Value* get_control_value(const cmsghdr& control, int level, int type) {
+  const bool matches = control.cmsg_level == level && control.cmsg_type == type &&
+                       control.cmsg_len >= CMSG_LEN(sizeof(Value));
+  return matches ? reinterpret_cast<const Value*>(CMSG_DATA(&control)) : nullptr;
+}
 
 /// Payload memory is left uninitialized, so only the pages in use become resident.
 class ReceiveBatch {
@@ -42,6 +58,8 @@ class ReceiveBatch {
 
   /// Replaces the contents without blocking, and returns the number of messages.
   std::size_t receive_messages(int descriptor, int flags = 0);
+  /// The same for an error queue. Without `needs_payloads`, it reads only the ancillary data.
+  std::size_t receive_reports(int descriptor, bool needs_payloads);
 
   /// Returns the packet without its timestamp.
   [[nodiscard]] IncomingPacket get_packet(std::size_t index, Channel channel) const {
@@ -61,20 +79,15 @@ class ReceiveBatch {
   [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index, TimestampMode mode);
   /// Empty unless the socket reports packet information.
   [[nodiscard]] std::optional<LocalAddress> find_local_address(std::size_t index);
-  /// Returns the SOF_TIMESTAMPING_OPT_ID value of a transmit timestamp from the error queue.
-  /// With `is_probe`, it returns only that of a `send_counter_probe`, and otherwise any other.
-  [[nodiscard]] std::optional<std::uint32_t> find_timestamp_id(std::size_t index,
-                                                               bool is_probe = false);
+  /// For a message from the error queue.
+  [[nodiscard]] TransmitReport parse_transmit_report(std::size_t index, TimestampMode mode);
 
   template <typename Value>
   [[nodiscard]] const Value* find_control_message(std::size_t index, int level, int type) {
     msghdr& header = headers_[index].msg_hdr;
     for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
          control = CMSG_NXTHDR(&header, control)) {
-      if (control->cmsg_level == level && control->cmsg_type == type &&
-          control->cmsg_len >= CMSG_LEN(sizeof(Value))) {
-        return reinterpret_cast<const Value*>(CMSG_DATA(control));
-      }
+      if (const auto* value = get_control_value<Value>(*control, level, type)) return value;
     }
     return nullptr;
   }
@@ -86,6 +99,12 @@ class ReceiveBatch {
     SocketAddress source;
   };
 
+  enum class Fields : std::uint8_t { kAll, kControl };
+
+  void select_fields(Fields fields);
+  std::size_t receive_fields(int descriptor, int flags);
+
+  Fields fields_ = Fields::kAll;
   std::size_t size_ = kBatchCapacity;
   std::array<mmsghdr, kBatchCapacity> headers_{};
   std::array<Entry, kBatchCapacity> entries_{};
@@ -121,8 +140,6 @@ class SendBatch {
   [[nodiscard]] bool send_unsegmented(int descriptor, std::size_t index) const;
   /// Sends from `first_index` on. Returns the result of sendmmsg.
   int send_messages(int descriptor, std::size_t first_index);
-  /// Renumbers the remaining messages. Nothing may be appended until `clear`.
-  void erase_messages(MessageSet messages);
   void clear() { size_ = payload_size_ = segment_search_index_ = 0; }
 
   [[nodiscard]] std::size_t size() const { return size_; }

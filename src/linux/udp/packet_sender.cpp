@@ -20,6 +20,12 @@ Endpoint select_probe_endpoint(Endpoint endpoint) {
   return endpoint;
 }
 
+std::size_t select_padding_size(const OutgoingPacket& packet) {
+  const bool is_padded = packet.channel == Channel::kEvent &&
+                         get_address_family(packet.destination.address) == AF_INET6;
+  return is_padded ? kIpv6PaddingSize : 0;
+}
+
 }  // namespace
 
 PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& sockets,
@@ -50,30 +56,42 @@ bool PacketSender::enqueue_packet(const OutgoingPacket& packet, MonotonicTime no
     return false;
   }
   if (is_paced || append_segment(packet, now)) return true;
-  if (get_batch(packet.channel).is_full()) flush_packets(packet.channel, now);
-  append_packet(packet);
+  if (is_full(packet.channel)) {
+    send_raw_frames(packet.channel, now);
+    if (get_batch(packet.channel).is_full()) send_datagrams(packet.channel, now);
+  }
+  append_packet(packet, now);
   return true;
 }
 
+bool PacketSender::is_full(Channel channel) {
+  return get_batch(channel).is_full() ||
+         (frame_sender_ != nullptr && frame_sender_->is_full(channel));
+}
+
 bool PacketSender::append_segment(const OutgoingPacket& packet, MonotonicTime now) {
-  return packet.channel == Channel::kGeneral &&
-         has_message_type(packet.payload, MessageType::kFollowUp) &&
-         now >= segmentation_retry_time_ &&
+  if (packet.channel != Channel::kGeneral ||
+      !has_message_type(packet.payload, MessageType::kFollowUp) || now < segmentation_retry_time_) {
+    return false;
+  }
+  return (frame_sender_ != nullptr && frame_sender_->append_segment(packet)) ||
          buffers_.general_batch.append_segment(
              SocketAddress::create(family_, packet.destination, packet.channel), packet.payload,
              local_addresses_.select_packet_info(packet.destination));
 }
 
-void PacketSender::append_packet(const OutgoingPacket& packet) {
-  const bool is_padded = packet.channel == Channel::kEvent &&
-                         get_address_family(packet.destination.address) == AF_INET6;
-  SendBatch& batch = get_batch(packet.channel);
-  if (frame_sender_ != nullptr) {
-    frame_sender_->prefetch_message(packet.channel, batch.size(), packet.destination,
-                                    packet.payload.size());
+void PacketSender::append_packet(const OutgoingPacket& packet, MonotonicTime now) {
+  if (frame_sender_ == nullptr ||
+      !frame_sender_->append_packet(packet, select_padding_size(packet),
+                                    local_addresses_.find_address(packet.destination), now)) {
+    append_datagram(packet);
   }
+}
+
+void PacketSender::append_datagram(const OutgoingPacket& packet) {
+  SendBatch& batch = get_batch(packet.channel);
   batch.append_message(SocketAddress::create(family_, packet.destination, packet.channel),
-                       packet.payload, packet.token, is_padded ? kIpv6PaddingSize : 0,
+                       packet.payload, packet.token, select_padding_size(packet),
                        local_addresses_.select_packet_info(packet.destination));
   // A packet without a timestamp is not numbered, so its failure does not restart the counter.
   if (const std::size_t index = batch.size() - 1;
@@ -84,16 +102,28 @@ void PacketSender::append_packet(const OutgoingPacket& packet) {
   }
 }
 
-void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
-  const bool is_event = channel == Channel::kEvent;
-  SendBatch& batch = get_batch(channel);
-  while (is_event && pacer_ && !batch.is_full()) {
+void PacketSender::flush_packets(Channel channel, MonotonicTime now, FlushScope scope) {
+  while (channel == Channel::kEvent && pacer_ && !is_full(channel)) {
     // `now` is the start of the poll, which may be longer ago than the slot timeout.
     const auto packet = pacer_->dequeue_packet(read_monotonic_time());
     if (!packet) break;
-    append_packet(*packet);
+    append_packet(*packet, now);
   }
-  if (frame_sender_) send_raw_frames(channel, now);
+  send_raw_frames(channel, now);
+  if (scope == FlushScope::kAll || frame_sender_ == nullptr || pacer_) send_datagrams(channel, now);
+}
+
+void PacketSender::send_raw_frames(Channel channel, MonotonicTime now) {
+  if (frame_sender_ == nullptr) return;
+  frame_sender_->send_frames(channel, now, counters_, [this, now](const OutgoingPacket& packet) {
+    if (get_batch(packet.channel).is_full()) send_datagrams(packet.channel, now);
+    append_datagram(packet);
+  });
+}
+
+void PacketSender::send_datagrams(Channel channel, MonotonicTime now) {
+  const bool is_event = channel == Channel::kEvent;
+  SendBatch& batch = get_batch(channel);
   const int descriptor = sockets_.get_descriptor(channel);
   for (std::size_t index = 0; index < batch.size(); ++index) {
     if (is_event)
@@ -110,18 +140,6 @@ void PacketSender::flush_packets(Channel channel, MonotonicTime now) {
     }
   }
   batch.clear();
-}
-
-void PacketSender::send_raw_frames(Channel channel, MonotonicTime now) {
-  SendBatch& batch = get_batch(channel);
-  const MessageSet sent_messages = frame_sender_->send_messages(batch, channel, now);
-  counters_.raw_frame_count += sent_messages.count();
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (sent_messages[index] && batch.get_token(index) != 0) {
-      ++counters_.requested_transmit_timestamp_count;
-    }
-  }
-  batch.erase_messages(sent_messages);
 }
 
 void PacketSender::record_sends(std::size_t first_index, std::size_t count) {
@@ -201,7 +219,7 @@ void PacketSender::read_error_queue(int descriptor, ReceiveBatch& batch,
 void PacketSender::drain_error_queue(int descriptor, ReceiveBatch& batch,
                                      TransmitTimestampTable& table, MonotonicTime now) {
   for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
-    count = batch.receive_messages(descriptor, MSG_ERRQUEUE);
+    count = batch.receive_reports(descriptor, &table == &timestamp_table_ || table.needs_frames());
     if (pacer_ && count > 0) now = read_monotonic_time();
     for (std::size_t index = 0; index < count; ++index) {
       handle_report(batch, index, table, now);
@@ -211,28 +229,25 @@ void PacketSender::drain_error_queue(int descriptor, ReceiveBatch& batch,
 
 void PacketSender::handle_report(ReceiveBatch& batch, std::size_t index,
                                  TransmitTimestampTable& table, MonotonicTime now) {
-  const auto id = batch.find_timestamp_id(index);
-  if (!id) {
-    probe_id_ = batch.find_timestamp_id(index, /*is_probe=*/true);
-    return;
-  }
-  const auto timestamp = batch.find_timestamp(index, timestamp_mode_);
-  if (!timestamp) {
+  const auto [kind, id, timestamp] = batch.parse_transmit_report(index, timestamp_mode_);
+  if (kind == TransmitReport::Kind::kProbe) probe_id_ = id;
+  if (kind != TransmitReport::Kind::kPacket) return;
+  if (timestamp == 0ns) {
     ++counters_.refused_transmit_timestamp_count;
-    handle_refusal(table.mark_unstamped(*id), now);
+    handle_refusal(table.mark_unstamped(id), now);
     return;
   }
-  if (pacer_ && table.is_marked_unstamped(*id)) {
+  if (pacer_ && table.is_marked_unstamped(id)) {
     reports_refusals_ = false;
     if (!has_configured_slot_count_) pacer_.reset();
   }
-  const TimestampToken token = table.take_token(*id, batch.get_payload(index));
+  const TimestampToken token = table.take_token(id, batch.get_payload(index));
   if (pacer_) pacer_->release_slot(token, now);
   if (token == 0) return;
   if (frame_sender_ && &table == &timestamp_table_ && (token & kClientTokenFlag) == 0) {
     frame_sender_->learn_next_hop(batch.get_payload(index), now);
   }
-  matched_timestamps_.push_back({token, *timestamp});
+  matched_timestamps_.push_back({token, timestamp});
 }
 
 void PacketSender::handle_refusal(TimestampToken token, MonotonicTime now) {

@@ -14,6 +14,13 @@
 
 namespace synctree {
 
+enum class FlushScope : std::uint8_t {
+  kAll,
+  /// Beside the fast path, the few packets for the UDP sockets stay queued. A system call for one
+  /// packet costs several times its share of a batch.
+  kBatch,
+};
+
 class PacketSender {
  public:
   /// `sockets`, `local_addresses`, `buffers`, `counters` and any `frame_sender` must outlive the
@@ -25,7 +32,7 @@ class PacketSender {
   /// Copies `packet` for the next flush of its channel. Returns false if it was dropped.
   [[nodiscard]] bool enqueue_packet(const OutgoingPacket& packet, MonotonicTime now);
   /// Sends the queued packets, except event packets that wait for a timestamp slot.
-  void flush_packets(Channel channel, MonotonicTime now);
+  void flush_packets(Channel channel, MonotonicTime now, FlushScope scope = FlushScope::kAll);
   /// Returns the timestamps that have arrived. They are valid until any sender reads more.
   [[nodiscard]] std::span<const TransmitTimestamp> receive_timestamps(MonotonicTime now);
 
@@ -47,7 +54,11 @@ class PacketSender {
  private:
   /// Returns true if `packet` is a Follow_Up that was joined to a queued message for its client.
   [[nodiscard]] bool append_segment(const OutgoingPacket& packet, MonotonicTime now);
-  void append_packet(const OutgoingPacket& packet);
+  /// Returns whether the next packet of `channel` may not fit.
+  [[nodiscard]] bool is_full(Channel channel);
+  void append_packet(const OutgoingPacket& packet, MonotonicTime now);
+  void append_datagram(const OutgoingPacket& packet);
+  void send_datagrams(Channel channel, MonotonicTime now);
   void send_raw_frames(Channel channel, MonotonicTime now);
   void record_sends(std::size_t first_index, std::size_t count);
   void handle_event_failure(std::size_t index, MonotonicTime now);

@@ -120,14 +120,17 @@ void RequestRing::parse_record(const RequestRecord& record, bool is_short, Reque
     std::ranges::copy(frame.first<kShortFrameSize>(), request.padded_frame.begin());
     frame = std::span(request.padded_frame).first(frame.size());
   }
-  const FrameHeader header = parse_frame_header(frame).value_or(FrameHeader{});
-  request.packet = {
-      {.address = header.source_address,
-       .event_port = header.source_port,
-       .interface_index = is_link_local(header.source_address) ? interface_index_ : 0}};
-  if (header.destination_port != 0)
-    request.packet.payload = extract_udp_payload(frame, header, record.is_checksum_verified != 0);
-  request.local_address = header.destination_address;
+  const auto header = parse_frame_header(frame);
+  IncomingPacket& packet = request.packet;
+  packet = {};
+  if (header) {
+    packet.source.address = header->source_address;
+    packet.source.event_port = header->source_port;
+    if (is_link_local(header->source_address)) packet.source.interface_index = interface_index_;
+    if (header->destination_port != 0)
+      packet.payload = extract_udp_payload(frame, *header, record.is_checksum_verified != 0);
+  }
+  request.local_address = header ? header->destination_address : IpAddress{};
   request.timestamp = Duration{record.timestamp_ns};
 }
 

@@ -29,7 +29,7 @@ class RequestRing {
   /// Releases the previous batch, and returns the size of the next.
   std::size_t receive_requests();
   /// The payload is empty if a length or a checksum is wrong.
-  [[nodiscard]] const IncomingPacket& get_packet(std::size_t index, Channel /*channel*/) const {
+  [[nodiscard]] IncomingPacket& get_packet(std::size_t index, Channel /*channel*/) {
     return requests_[index].packet;
   }
   [[nodiscard]] std::optional<Duration> find_timestamp(std::size_t index,

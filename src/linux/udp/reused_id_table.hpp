@@ -13,12 +13,16 @@
 namespace synctree {
 
 struct PayloadDigest {
+  /// Covers the sequenceId, and the receive time in a short-exchange reply.
+  static constexpr std::size_t kHashedSize = 64;
+
   std::uint32_t size = 0;
   std::uint32_t hash = 0;
 
   [[nodiscard]] static PayloadDigest create(std::span<const std::uint8_t> payload) {
-    const std::string_view bytes(reinterpret_cast<const char*>(payload.data()), payload.size());
-    return {static_cast<std::uint32_t>(bytes.size()),
+    const std::string_view bytes(reinterpret_cast<const char*>(payload.data()),
+                                 std::min(payload.size(), kHashedSize));
+    return {static_cast<std::uint32_t>(payload.size()),
             static_cast<std::uint32_t>(std::hash<std::string_view>{}(bytes))};
   }
   friend auto operator<=>(const PayloadDigest&, const PayloadDigest&) = default;

@@ -1,12 +1,20 @@
 #include "linux/udp/transmit_timestamp_table.hpp"
 
+#include "core/prefetch.hpp"
+
 namespace synctree {
+namespace {
+
+constexpr std::uint32_t kPrefetchDistance = 8;
+
+}  // namespace
 
 void TransmitTimestampTable::record_send(TimestampToken token, MonotonicTime now,
                                          std::span<const std::uint8_t> payload) {
   const std::uint32_t id = next_id_++;
   newest_index_ = id & (entries_.size() - 1);
   Entry& entry = entries_[newest_index_];
+  prefetch_object(entries_[(id + kPrefetchDistance) & (entries_.size() - 1)]);
   if (entry.pending_count > 0 && entry.id != id) {
     overflow_entries_[entry.id] = entry;
     entry = {};
@@ -29,11 +37,12 @@ void TransmitTimestampTable::record_send(TimestampToken token, MonotonicTime now
     entry.is_unstamped = false;
     return;
   }
-  entry = {.id = id,
-           .pending_count = 1,
-           .token = token,
-           .expiry = now + kTimestampTimeout,
-           .digest = digest};
+  entry.id = id;
+  entry.pending_count = 1;
+  entry.token = token;
+  entry.expiry = now + kTimestampTimeout;
+  entry.digest = digest;
+  entry.is_unstamped = false;
   // Otherwise its timestamp could match a later packet with the same identifier and payload.
   if (token == 0) reused_ids_.add_packet(id, digest, token, entry.expiry);
 }

@@ -98,7 +98,7 @@ bool Transport::receive_event_packets() {
   bool has_socket_backlog = true;
   bool has_ring_backlog = fast_path_ != nullptr;
   do {
-    if (packet_count > 0) complete_batch();
+    if (packet_count > 0) complete_batch(FlushScope::kBatch);
     // The ring is first. Otherwise, copies of a request that the filter passes to the socket, such
     // as oversized ones, would use up the client's rate limit before its own request is read.
     has_ring_backlog = has_ring_backlog && is_full_batch(receive_raw_requests());
@@ -120,12 +120,12 @@ bool Transport::is_general_poll_due(bool has_event_packets) const {
 bool Transport::run_timeouts() {
   const auto is_due = [&] { return handler_.get_next_timeout() <= poll_time_; };
   if (!is_due()) {
-    complete_batch();
+    complete_batch(FlushScope::kAll);
     return false;
   }
   for (int call_count = 0; call_count < kMaxTimeoutCount; ++call_count) {
     handler_.handle_timeout(oscillator_.read_instant());
-    complete_batch();
+    complete_batch(FlushScope::kAll);
     if (!is_due()) return false;
   }
   return true;
@@ -140,15 +140,15 @@ MonotonicTime Transport::get_next_poll_time() const {
                   poll_time_ + poll_interval_);
 }
 
-void Transport::complete_batch() {
+void Transport::complete_batch(FlushScope scope) {
   if (is_server_) {
     // General packets wait for the available timestamps, so that each Follow_Up can join them.
     do {
-      sender_.flush_packets(Channel::kEvent, poll_time_);
+      sender_.flush_packets(Channel::kEvent, poll_time_, scope);
       receive_timestamps();
     } while (sender_.can_send_paced_packet());
   }
-  flush_packets();
+  flush_packets(scope);
 }
 
 std::size_t Transport::receive_packets(Channel channel) {
@@ -162,7 +162,7 @@ std::size_t Transport::receive_raw_requests() {
   return handle_packets(fast_path_->request_ring, count, Channel::kEvent);
 }
 
-void Transport::prefetch_sources(const auto& batch, std::size_t count, Channel channel) const {
+void Transport::prefetch_sources(auto& batch, std::size_t count, Channel channel) const {
   if (!is_server_) return;
   boost::container::static_vector<Endpoint, kBatchCapacity> sources;
   for (std::size_t index = 0; index < count; ++index)
@@ -182,13 +182,12 @@ std::size_t Transport::handle_packets(auto& batch, std::size_t count, Channel ch
   const Instant now = oscillator_.read_instant();
   const bool is_valid = channel == Channel::kGeneral || handler_.check_timestamps();
   for (std::size_t index = 0; index < count; ++index) {
-    IncomingPacket packet = batch.get_packet(index, channel);
+    auto&& packet = batch.get_packet(index, channel);
     if (sender_.is_counter_probe(packet)) continue;
     const auto local_address = batch.find_local_address(index);
     if (local_address && !local_addresses_.record_arrival(*local_address, packet.source)) continue;
     if (channel == Channel::kEvent) {
-      packet.receive_time =
-          convert_receive_time(batch.find_timestamp(index, timestamp_mode_), now.oscillator);
+      set_receive_time(packet, batch.find_timestamp(index, timestamp_mode_), now.oscillator);
       if (!is_valid || is_discarding()) continue;
     }
     if constexpr (std::is_same_v<decltype(batch), ReceiveBatch&>)
@@ -215,12 +214,12 @@ void Transport::permit_client(const IncomingPacket& packet, const IpAddress& loc
                                          now.monotonic - (now.oscillator - *packet.receive_time));
 }
 
-std::optional<OscillatorTime> Transport::convert_receive_time(std::optional<Duration> timestamp,
-                                                              OscillatorTime now) {
+inline void Transport::set_receive_time(IncomingPacket& packet, std::optional<Duration> timestamp,
+                                        OscillatorTime now) {
   const auto time = timestamp ? oscillator_.convert_timestamp(*timestamp, PacketDirection::kReceive)
                               : std::nullopt;
   ++(time ? counters_.receive_timestamp_count : counters_.missing_receive_timestamp_count);
-  return time ? std::optional{std::min(*time, now)} : std::nullopt;
+  if (time) packet.receive_time = std::min(*time, now);
 }
 
 void Transport::receive_timestamps() {
@@ -243,9 +242,15 @@ void Transport::send_packet(const OutgoingPacket& packet) {
   if (sender_.enqueue_packet(packet, poll_time_)) load_meter_.record_work(kSendWork);
 }
 
-void Transport::flush_packets() {
-  sender_.flush_packets(Channel::kEvent, poll_time_);
-  sender_.flush_packets(Channel::kGeneral, poll_time_);
+void Transport::prefetch_destinations(std::span<const Endpoint> destinations) const {
+  if (fast_path_ == nullptr) return;
+  for (const Endpoint& destination : destinations)
+    fast_path_->frame_sender.prefetch_next_hop(destination);
+}
+
+void Transport::flush_packets(FlushScope scope) {
+  sender_.flush_packets(Channel::kEvent, poll_time_, scope);
+  sender_.flush_packets(Channel::kGeneral, poll_time_, scope);
 }
 
 }  // namespace synctree

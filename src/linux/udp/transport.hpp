@@ -40,7 +40,8 @@ class Transport final : public PacketSink {
   /// Queues `packet` in the shared buffers. Unless the handler calls this, call `flush_packets`
   /// before returning to the loop.
   void send_packet(const OutgoingPacket& packet) override;
-  void flush_packets();
+  void prefetch_destinations(std::span<const Endpoint> destinations) const override;
+  void flush_packets(FlushScope scope = FlushScope::kAll);
 
   /// Passes queued timestamps and packets to the handler, then its timeout if that is due, and
   /// sends its packets. The work of one call is bounded.
@@ -66,7 +67,7 @@ class Transport final : public PacketSink {
   std::size_t receive_packets(Channel channel);
   /// The same for the ring of the fast path.
   std::size_t receive_raw_requests();
-  void prefetch_sources(const auto& batch, std::size_t count, Channel channel) const;
+  void prefetch_sources(auto& batch, std::size_t count, Channel channel) const;
   /// `batch` is a `ReceiveBatch` or a `RequestRing` with `count` packets. Returns `count`.
   std::size_t handle_packets(auto& batch, std::size_t count, Channel channel);
   /// `packet` has come through the event socket, and so through the input firewall.
@@ -74,11 +75,11 @@ class Transport final : public PacketSink {
   [[nodiscard]] bool is_general_poll_due(bool has_event_packets) const;
   void receive_timestamps();
   [[nodiscard]] bool is_discarding() const { return discarded_poll_count_ > 0; }
-  [[nodiscard]] std::optional<OscillatorTime> convert_receive_time(
-      std::optional<Duration> timestamp, OscillatorTime now);
+  void set_receive_time(IncomingPacket& packet, std::optional<Duration> timestamp,
+                        OscillatorTime now);
   /// Returns true if the handler's timeout is still due.
   bool run_timeouts();
-  void complete_batch();
+  void complete_batch(FlushScope scope);
 
   Oscillator& oscillator_;
   PacketBuffers& buffers_;

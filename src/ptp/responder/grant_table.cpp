@@ -10,6 +10,10 @@ constexpr std::size_t kInitialBucketCount = 16;
 /// The start of a slot, up to `Grantee::key_id`.
 constexpr std::size_t kShortExchangeSize = 2 * kCacheLineSize;
 
+void prefetch_start(const auto& slot) {
+  prefetch_bytes(std::as_bytes(std::span(&slot, 1)).first(kShortExchangeSize));
+}
+
 }  // namespace
 
 GrantTable::GrantTable(std::uint64_t hash_seed)
@@ -30,9 +34,6 @@ Grantee* GrantTable::find_grantee(const Endpoint& endpoint, ClockIdentity identi
 // Each pass reads only what the previous one has started to load.
 void GrantTable::prefetch_grantees(std::span<const Endpoint> endpoints) const {
   constexpr std::size_t kGroupSize = 32;
-  const auto prefetch_start = [](const Slot& slot) {
-    prefetch_bytes(std::as_bytes(std::span(&slot, 1)).first(kShortExchangeSize));
-  };
   for (std::size_t count = 0; !endpoints.empty(); endpoints = endpoints.subspan(count)) {
     count = std::min(endpoints.size(), kGroupSize);
     std::array<std::size_t, kGroupSize> bucket_indexes;
@@ -56,6 +57,10 @@ void GrantTable::prefetch_grantees(std::span<const Endpoint> endpoints) const {
   }
 }
 
+void GrantTable::prefetch_slot(std::uint32_t slot_index) const {
+  prefetch_start(slots_[slot_index]);
+}
+
 Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
   if (slot_index >= slots_.size()) return nullptr;
   Slot& slot = slots_[slot_index];
@@ -63,7 +68,7 @@ Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
 }
 
 Grantee* GrantTable::find_due_grantee(MonotonicTime now) {
-  return next_deadline_ <= now ? &by_deadline_.begin()->grantee : nullptr;
+  return next_deadline_ <= now ? &slots_[by_deadline_.get_first_slot()].grantee : nullptr;
 }
 
 Grantee& GrantTable::get_lowest_grantee() {
@@ -79,9 +84,8 @@ Grantee& GrantTable::add_grantee(const Grantee& grantee, MonotonicTime now) {
   slot.grantee.rank = grantee.compute_rank(now);
   slot.grantee.demand = slot.grantee.compute_demand(now);
   add_demand(slot.grantee, 1);
-  slot.deadline = grantee.compute_deadline(now);
   by_endpoint_.insert(slot);
-  by_deadline_.insert(slot);
+  by_deadline_.add_slot(slot_index, grantee.compute_deadline(now));
   get_rank_list(slot.grantee.rank).push_back(slot);
   cache_next_deadline();
   return slot.grantee;
@@ -104,16 +108,14 @@ void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
     grantee.demand = grantee.compute_demand(now);
     add_demand(grantee, 1);
   }
-  by_deadline_.erase(by_deadline_.iterator_to(slot));
-  slot.deadline = grantee.compute_deadline(now);
-  by_deadline_.insert(by_deadline_.end(), slot);
+  by_deadline_.set_deadline(grantee.slot_index, grantee.compute_deadline(now));
   cache_next_deadline();
 }
 
 void GrantTable::remove_grantee(Grantee& grantee) {
   Slot& slot = slots_[grantee.slot_index];
   by_endpoint_.erase(by_endpoint_.iterator_to(slot));
-  by_deadline_.erase(by_deadline_.iterator_to(slot));
+  by_deadline_.remove_slot(grantee.slot_index);
   get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
   add_demand(grantee, -1);
   slot.grantee.in_table = false;
@@ -159,7 +161,8 @@ void GrantTable::add_demand(const Grantee& grantee, int sign) {
 }
 
 void GrantTable::cache_next_deadline() {
-  next_deadline_ = by_deadline_.empty() ? MonotonicTime::max() : by_deadline_.begin()->deadline;
+  next_deadline_ =
+      by_deadline_.is_empty() ? MonotonicTime::max() : by_deadline_.get_first_deadline();
 }
 
 }  // namespace synctree

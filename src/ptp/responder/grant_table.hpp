@@ -4,13 +4,13 @@
 #include <array>
 #include <boost/container/deque.hpp>
 #include <boost/intrusive/list.hpp>
-#include <boost/intrusive/set.hpp>
 #include <boost/intrusive/unordered_set.hpp>
 #include <cstdint>
 #include <vector>
 
 #include "core/endpoint_hash.hpp"
 #include "core/prefetch.hpp"
+#include "ptp/responder/deadline_heap.hpp"
 #include "ptp/responder/grantee.hpp"
 
 namespace synctree {
@@ -29,6 +29,8 @@ class GrantTable {
   }
   /// Starts to load what `find_grantee` will read, so that the cache misses of a batch overlap.
   void prefetch_grantees(std::span<const Endpoint> endpoints) const;
+  /// The same for `find_slot`. `slot_index` must have been in use.
+  void prefetch_slot(std::uint32_t slot_index) const;
   /// Returns null if the slot is unused.
   [[nodiscard]] Grantee* find_slot(std::uint32_t slot_index);
   /// Returns the grantee with the earliest deadline, if that is not after `now`.
@@ -44,11 +46,15 @@ class GrantTable {
 
   template <typename Visitor>
   void visit_grantees(Visitor visitor) {
-    for (Slot& slot : by_deadline_) visitor(slot.grantee);
+    for (Slot& slot : slots_) {
+      if (slot.grantee.in_table) visitor(slot.grantee);
+    }
   }
   template <typename Visitor>
   void visit_grantees(Visitor visitor) const {
-    for (const Slot& slot : by_deadline_) visitor(slot.grantee);
+    for (const Slot& slot : slots_) {
+      if (slot.grantee.in_table) visitor(slot.grantee);
+    }
   }
 
   [[nodiscard]] MonotonicTime get_next_deadline() const { return next_deadline_; }
@@ -69,15 +75,11 @@ class GrantTable {
   // The indexes never outlive the slots, so the hooks need not check for that.
   using LinkMode = boost::intrusive::link_mode<boost::intrusive::normal_link>;
   using EndpointHook = boost::intrusive::unordered_set_member_hook<LinkMode>;
-  using DeadlineHook =
-      boost::intrusive::set_member_hook<LinkMode, boost::intrusive::optimize_size<true>>;
   using RankHook = boost::intrusive::list_member_hook<LinkMode>;
 
   struct alignas(kCacheLineSize) Slot {
     EndpointHook endpoint_hook;
     Grantee grantee;
-    MonotonicTime deadline;
-    DeadlineHook deadline_hook;
     RankHook rank_hook;  ///< Links an unused slot into `free_slots_`.
   };
 
@@ -85,10 +87,6 @@ class GrantTable {
   struct EndpointKey {
     using type = Endpoint;
     const Endpoint& operator()(const Slot& slot) const { return slot.grantee.endpoint; }
-  };
-  struct DeadlineKey {
-    using type = MonotonicTime;
-    const MonotonicTime& operator()(const Slot& slot) const { return slot.deadline; }
   };
   // NOLINTEND(readability-identifier-naming)
 
@@ -110,9 +108,6 @@ class GrantTable {
       Slot, boost::intrusive::member_hook<Slot, EndpointHook, &Slot::endpoint_hook>,
       boost::intrusive::key_of_value<EndpointKey>, boost::intrusive::hash<AddressHash>,
       boost::intrusive::equal<AddressEqual>, boost::intrusive::power_2_buckets<true>>;
-  using DeadlineIndex = boost::intrusive::multiset<
-      Slot, boost::intrusive::member_hook<Slot, DeadlineHook, &Slot::deadline_hook>,
-      boost::intrusive::key_of_value<DeadlineKey>>;
   using SlotList =
       boost::intrusive::list<Slot, boost::intrusive::member_hook<Slot, RankHook, &Slot::rank_hook>>;
   using BlockOptions = boost::container::deque_options_t<boost::container::block_size<64>>;
@@ -126,8 +121,8 @@ class GrantTable {
   boost::container::deque<Slot, std::allocator<Slot>, BlockOptions> slots_;
   std::vector<EndpointIndex::bucket_type> buckets_;
   EndpointIndex by_endpoint_;
-  DeadlineIndex by_deadline_;
-  /// Read after every packet, so it is kept here instead of in a distant slot.
+  DeadlineHeap by_deadline_;
+  /// Read after every packet, so it is kept here instead of in the heap.
   MonotonicTime next_deadline_ = MonotonicTime::max();
   std::array<SlotList, kAdmissionRankCount> by_rank_;
   std::array<ResourceRates, kAdmissionRankCount> reservation_by_rank_{};

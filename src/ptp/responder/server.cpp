@@ -1,6 +1,7 @@
 #include "ptp/responder/server.hpp"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "core/periodic_schedule.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 /// Bounds one `handle_timeout`, so that requests and timestamps are read between batches.
 constexpr int kMaxBatchSize = 128;
+constexpr int kReplyGroupSize = 32;
 /// Above a third of its capacity, a server sends Sync when the client's Delay_Req arrives. The
 /// Follow_Up and the Delay_Resp then share one pass through the kernel. See journal/packet-io.md.
 constexpr double kAlignmentLoadDivisor = 3;
@@ -74,7 +76,8 @@ void Server::cancel_grants() { admission_.cancel_grants(); }
 void Server::handle_message(Instant now, const IncomingPacket& packet, const Message& message) {
   last_event_time_ = now.monotonic;
   if (message.type == MessageType::kDelayReq) {
-    send_due_replies(now);  // Otherwise they would wait behind all requests of this poll.
+    // Otherwise they would wait behind all requests of this poll.
+    if (has_due_reply(now.monotonic)) send_due_replies(now);
     handle_delay_req(now, packet, message);
   } else if (message.type == MessageType::kSignaling) {
     negotiator_.handle_signaling(now.monotonic, packet.source, message);
@@ -215,12 +218,25 @@ void Server::handle_timestamp(TimestampToken token, OscillatorTime transmit_time
   }
 }
 
+// The clients' state has left the cache since their requests, so it is loaded for a group at once.
 void Server::send_due_replies(Instant now) {
-  for (int batch_size = 0; batch_size < kMaxBatchSize && !pending_replies_.empty() &&
-                           pending_replies_.top().due_time <= now.monotonic;
-       ++batch_size) {
-    send_short_reply(now, pending_replies_.top());
-    pending_replies_.pop();
+  boost::container::static_vector<PendingReply, kReplyGroupSize> replies;
+  boost::container::static_vector<Endpoint, kReplyGroupSize> destinations;
+  for (int count = 0; count < kMaxBatchSize && has_due_reply(now.monotonic);
+       count += kReplyGroupSize) {
+    replies.clear();
+    destinations.clear();
+    for (; replies.size() < kReplyGroupSize && has_due_reply(now.monotonic);
+         pending_replies_.pop()) {
+      replies.push_back(pending_replies_.top());
+      table_.prefetch_slot(replies.back().token.slot_index);
+    }
+    for (const PendingReply& reply : replies) {
+      if (const Grantee* grantee = table_.find_slot(reply.token.slot_index))
+        destinations.push_back(grantee->endpoint);
+    }
+    port_.prefetch_peers({destinations.data(), destinations.size()});
+    for (const PendingReply& reply : replies) send_short_reply(now, reply);
   }
 }
 

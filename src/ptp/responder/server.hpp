@@ -101,6 +101,9 @@ class Server {
   void update_capacity();
   void handle_delay_req(Instant instant, const IncomingPacket& packet, const Message& request);
   void store_report(MonotonicTime now, const Grantee& grantee, const Message& request) const;
+  [[nodiscard]] bool has_due_reply(MonotonicTime now) const {
+    return !pending_replies_.empty() && pending_replies_.top().due_time <= now;
+  }
   void send_due_replies(Instant now);
   void send_short_reply(Instant now, const PendingReply& reply);
   [[nodiscard]] Duration draw_dither(Duration max_dither);

@@ -207,6 +207,7 @@ void MessagePort::send_reply(const Endpoint& destination, ReplyTemplate& encoded
 }
 
 void MessagePort::prefetch_peers(std::span<const Endpoint> sources) const {
+  sink_.prefetch_destinations(sources);
   if (!signer_) return;
   replay_guard_->prefetch_peers(sources);
   signer_->prefetch_keys(sources);

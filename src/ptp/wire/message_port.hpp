@@ -89,7 +89,7 @@ class MessagePort {
   void send_reply(const Endpoint& destination, ReplyTemplate& encoded, std::uint16_t sequence_id,
                   const ReplyTlv& reply, TimestampToken token, std::uint16_t event_port);
 
-  /// Starts to load what `receive_message` will read for packets from `sources`.
+  /// Starts to load the state for messages from and to `sources`.
   void prefetch_peers(std::span<const Endpoint> sources) const;
   /// Discards the replay state of silent peers. Call at least once a second.
   void expire_peers(MonotonicTime now);
