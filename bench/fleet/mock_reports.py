@@ -11,8 +11,10 @@ from synctree_fleet import report_details as details
 from synctree_fleet import report_table as table
 from synctree_fleet.classes import Table
 from synctree_fleet.config_digest import ConfigDigest
+from synctree_fleet.inventory import Node
 from synctree_fleet.limit_edits import extract_node_limits, extract_path_limits
 from synctree_fleet.report_table import compute_address_checksum, pack_address
+from synctree_fleet.third_party_status import CLIENT_ENTRY, compute_client_checksum
 
 
 class MockLink(NamedTuple):
@@ -56,6 +58,18 @@ def encode_state(role: str, bound_ns: float, links: list[MockLink], alarm_mask: 
     return encode_section(
         0, body + b"".join(struct.pack(">f", link.bound_ns)[:2] for link in links)
     )
+
+
+def encode_clients(errors_ns: list[tuple[Node, float]]) -> list[bytes]:
+    """Each of the third-party radios is active and measured."""
+    entries = [
+        CLIENT_ENTRY.pack(compute_client_checksum(radio), 5, error_ns, 700, error_ns)
+        for radio, error_ns in errors_ns
+    ]
+    return [
+        encode_section(table.FIRST_CLIENT_SECTION_INDEX + index, b"".join(entries[start:][:10]))
+        for index, start in enumerate(range(0, len(entries), 10))
+    ]
 
 
 def encode_details(config: Table, digest: ConfigDigest, measurements: list[Table]) -> list[bytes]:

@@ -22,7 +22,14 @@ from synctree_fleet.processes import run_forked
 from synctree_fleet.report_table import TABLE_HEADER
 from synctree_fleet.step import StepSelector
 
-from mock_reports import MockLink, encode_details, encode_row, encode_state, find_active_index
+from mock_reports import (
+    MockLink,
+    encode_clients,
+    encode_details,
+    encode_row,
+    encode_state,
+    find_active_index,
+)
 
 PROCESS_COUNT = 4
 LINE_PATTERN = re.compile(r"^(synctree_\w+)(?:{(.*)})? (\S+)$", re.MULTILINE)
@@ -52,7 +59,7 @@ class MockFleet:
         """`relay_metrics` is a scrape of a real relay that is locked."""
         self.plan, self.inventory = plan, plan.inventory
         self.selector = StepSelector(NetworkView(plan), starts_migration=True)
-        self.clients = self.selector.builder.clients
+        self.clients = self.selector.view.planned_clients
         lines = [
             item
             for item in LINE_PATTERN.findall(relay_metrics)
@@ -76,6 +83,7 @@ class MockFleet:
         self.errors_ns: dict[str, float | None] = {}  # None for a server without time.
         self.states: dict[str, bytes] = {}
         self.details: dict[str, bytes] = {}
+        self.client_rows: dict[str, bytes] = {}  # About a site node's third-party radios.
         self.replies: dict[str, dict[bytes, bytes]] = {name: {} for name in self.clients}
         self.listeners: dict[str, asyncio.Server] = {}
         self.loop = asyncio.new_event_loop()
@@ -121,6 +129,12 @@ class MockFleet:
             section = encode_state(node.role, self.compute_bound_ns(node), links, alarm_mask)
             age_ms = self.report_ages_ms.get(node.name, generator.randrange(1000))
             self.states[node.name] = encode_row(node.address, age_ms, section)
+        if radios := self.selector.builder.third_party_radios.get(node.name):
+            sections = encode_clients(
+                [(item, self.shifts_ns.get(item.name, random.gauss(0, 50))) for item in radios]
+            )
+            rows = [encode_row(node.address, 1000, section) for section in sections]
+            self.client_rows[node.name] = b"".join(rows)
 
     def compute_bound_ns(self, node: Node) -> int:
         return round(300 + abs(self.errors_ns[node.name] or 0) + random.uniform(0, 600))
@@ -163,7 +177,7 @@ class MockFleet:
     def build_body(self, name: str, path: bytes) -> bytes:
         if path == b"/metrics":
             return self.format_metrics(self.inventory[name]).encode()
-        details = self.details if path.endswith(b"?details") else {}
+        details = self.details if path.endswith(b"?details") else self.client_rows
         names = [node.name for node in self.clients[name] if node.name not in self.failed_names]
         return TABLE_HEADER + b"".join(
             [self.states[item] + details.get(item, b"") for item in names]

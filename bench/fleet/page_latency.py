@@ -132,7 +132,15 @@ def measure_alerts(fleet: MockFleet, failure_count: int) -> dict[str, Any]:
     wrong_alerts += [] if (alerts := list_alerts()) == [shifted_name] else [alerts]
     fleet.shifts_ns.clear()
     fleet.update_nodes([shifted_name])
-    return {"alert_delays_s": delays_s, "phase_alert_s": phase_s, "wrong_alerts": wrong_alerts}
+    results = {"alert_delays_s": delays_s, "phase_alert_s": phase_s, "wrong_alerts": wrong_alerts}
+    if radios := list(fleet.plan.third_party_radios.values()):
+        wait_until(is_healthy, f"the alert of {shifted_name} ends")
+        radio = random.choice(radios)
+        fleet.shifts_ns[radio.name] = 3000
+        fleet.update_nodes(radio.parents)
+        results["radio_alert_s"] = wait_until(list_alerts, f"{radio.name} raises an alert")
+        wrong_alerts += [] if (alerts := list_alerts()) == [radio.name] else [alerts]
+    return results
 
 
 def read_peak_memory_gib(process: subprocess.Popen[bytes]) -> float:
@@ -160,9 +168,15 @@ def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
             sys.exit(f"{name} exited with status {result.returncode}")
 
     relay_metrics = record_relay_metrics(directory / "sample")
+    site_count = arguments.radios // (1 + arguments.site_radios)
     rows = [
-        "name,role,parents,oscillator,link,address",
-        *list_rows(arguments.relays, arguments.radios),
+        "name,role,parents,oscillator,link,address,third_party,parent_interface",
+        *list_rows(arguments.relays, site_count),
+        *(
+            f"radio-{index},radio,radio-{index % site_count},,fibre,02{index:010x},yes,"
+            f"eth{index // site_count}"
+            for index in range(site_count, arguments.radios)
+        ),
     ]
     (directory / "inventory.csv").write_text("\n".join(rows))
     classes_option = f"--classes={DATA_DIRECTORY}/samples/classes.toml"
@@ -205,6 +219,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--relays", type=int, default=4000)
     parser.add_argument("--radios", type=int, default=300_000)
+    parser.add_argument(
+        "--site-radios", type=int, default=0, help="third-party radios below each other radio"
+    )
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--failures", type=int, default=5)
     parser.add_argument("--soak-s", type=int, default=0, help="a wait before the first failure")

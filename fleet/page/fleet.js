@@ -10,7 +10,17 @@ const MAX_LIMIT = 1000000;
 const BANNER_NAME_COUNT = 3;
 const INPUT_DELAY_MS = 150;
 const HISTORY_DURATION_S = 3600;
-const STATE_COLORS = { down: "stopped", stale: "free-running", unmonitored: "free-running" };
+const STATE_COLORS = {
+  down: "stopped",
+  stale: "free-running",
+  unmonitored: "free-running",
+  measured: "locked",
+  unmeasured: "locked",
+  out_of_phase: "fail",
+  unserved: "stopped",
+};
+const STATE_LABELS = { measured: "served", unmeasured: "served, unmeasured", out_of_phase: "out of phase" };
+const STATE_RANKS = { locked: 1, measured: 1, unmeasured: 2, stale: 2, unmonitored: 3 };
 
 const slider = document.getElementById("time-slider");
 const searchInput = document.getElementById("search");
@@ -43,7 +53,7 @@ function createNodeLink(name, text = name) {
 
 function createStateLabel({ state }) {
   const style = `--state-color: var(--${STATE_COLORS[state] ?? state})`;
-  return createElement("span", { class: "state", style }, state);
+  return createElement("span", { class: "state", style }, STATE_LABELS[state] ?? state);
 }
 
 function formatMargin(nanoseconds) {
@@ -121,13 +131,14 @@ function renderSummary(status) {
   const tiles = roles.map((role) => {
     const { locked = 0, ...otherCounts } = status.state_counts[role];
     const others = Object.entries(otherCounts);
+    const servedCount = (otherCounts.measured ?? 0) + (otherCounts.unmeasured ?? 0);
     const totalCount = others.reduce((sum, [, count]) => sum + count, locked);
     const detail = others.map(([state, count]) => `${formatCount(count)} ${state}`).join(", ");
     return createElement(
       "div",
       { class: "metric" },
-      createElement("small", {}, `Locked ${role}s`),
-      createElement("strong", {}, `${formatCount(locked)} of ${formatCount(totalCount)}`),
+      createElement("small", {}, `Locked ${servedCount > 0 ? "or served " : ""}${role}s`),
+      createElement("strong", {}, `${formatCount(locked + servedCount)} of ${formatCount(totalCount)}`),
       createElement("small", {}, detail),
     );
   });
@@ -174,13 +185,16 @@ function renderIncidents(status) {
 }
 
 function createNodeRow(node) {
-  const details = [node.role, node.reason, ...node.alarms, node.draining && "draining"];
+  const details = [node.third_party ? `third-party ${node.role}` : node.role, node.reason, ...node.alarms, node.draining && "draining"];
   if (!node.parent_in_plan) details.push(`follows ${node.parent}, not in the plan`);
   if (node.parent === null && node.role !== "grandmaster") {
     details.push(node.state === "locked" && !node.inferred ? "on its own receiver" : "listed by its planned parent");
   }
   if (node.report_age_s !== null) details.push(`stale report, ${node.report_age_s} s old`);
   if (node.bound_ns !== null) details.push(`bound ${formatNanoseconds(node.bound_ns)}`);
+  if (node.error_ns !== null) {
+    details.push(`error ${formatMargin(node.error_ns)} ± ${formatNanoseconds(node.error_bound_ns)}`);
+  }
   if (node.child_count > 0) details.push(formatNounCount(node.child_count, "client"));
   return createElement(
     "div",
@@ -228,7 +242,7 @@ function orderRadios(nodes) {
   const nodesByName = new Map(nodes.map((node) => [node.name, node]));
   const added = nodes.filter((node) => !radioRowNames.includes(node.name));
   const rows = radioRowNames.map((name) => nodesByName.get(name) ?? added.shift());
-  const rankState = ({ state }) => ({ locked: 1, stale: 2, unmonitored: 3 })[state] ?? 0;
+  const rankState = ({ state }) => STATE_RANKS[state] ?? 0;
   const ordered = [...rows.filter(Boolean), ...added].sort((a, b) => rankState(a) - rankState(b));
   radioRowNames = ordered.map((node) => node.name);
   return ordered;

@@ -1,14 +1,16 @@
 """Reduces the impaired nodes of a snapshot to one incident for each upstream cause."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from .analysis import group_radios
 from .inventory import index_clients
+from .phase_faults import format_microseconds
 from .plan import Plan
 from .routing import Router
-from .snapshot import Snapshot
+from .snapshot import HEALTHY_STATES, NodeState, Snapshot
+from .text_format import format_count
 
 # A parent passes these conditions on from above, and its own scrape may not show that yet.
 UPSTREAM_CONDITIONS = ("stale_chain", "reference_lost", "grandmaster_holdover")
@@ -28,27 +30,38 @@ class Incident:
     shifted_radios: list[str] = field(default_factory=list)
 
 
+def describe_error(radio: NodeState) -> str:
+    error_ns = radio.error_ns or 0
+    direction = "ahead of" if error_ns > 0 else "behind"
+    return f"is {format_microseconds(error_ns)} {direction} {radio.parent}, which probes it"
+
+
 class IncidentFinder:
     def __init__(self, plan: Plan) -> None:
-        self.inventory = plan.inventory
-        self.clients = index_clients(plan.inventory)
+        self.inventory = plan.snapshot_nodes
+        self.clients = index_clients(self.inventory)
         router = Router(plan.inventory, plan.create_budget_model())
         self.planned_paths = {name: route.path for name, route in router.routes.items()}
         # In lower case, for the search.
         self.search_texts = [
-            f"{name.lower()}\n{node.address}" for name, node in plan.inventory.items()
+            f"{name.lower()}\n{node.address}" for name, node in self.inventory.items()
         ]
         self.planned_radios: dict[str, list[str]] = {name: [] for name in self.clients}
-        for group in group_radios(plan.inventory, router):
+        for group in group_radios(self.inventory, router):
             names = [radio.name for radio in group.radios]
             path = group.route.path if group.route else ()
             self.planned_paths.update(dict.fromkeys(names, path))
             for server_name in path:
                 self.planned_radios[server_name] += names
+        for name, node in plan.third_party_radios.items():
+            if name not in self.planned_paths:  # It is below a site node.
+                self.planned_paths[name] = node.parents
 
     def find_rejection(self, name: str, snapshot: Snapshot) -> str | None:
         """Returns the condition for which most of a server's clients, at least 2, cannot use it."""
-        clients = [snapshot[client.name] for client in self.clients.get(name, ())]
+        clients = [
+            snapshot[item.name] for item in self.clients.get(name, ()) if not item.third_party
+        ]
         conditions = Counter(
             client.unusable_sources[name] for client in clients if name in client.unusable_sources
         )
@@ -70,6 +83,13 @@ class IncidentFinder:
                 if node.report_age_s is not None:
                     summary += f"; its last report is stale, {node.report_age_s} s old"
                 impairments[name] = Incident(name, "down", summary)
+            elif node.state == "unserved":
+                impairments[name] = Incident(
+                    name, "unserved", "takes time from none of its parents"
+                )
+            elif node.state == "out_of_phase":
+                summary = describe_error(node)
+                impairments[name] = Incident(name, "out_of_phase", summary, shifted_radios=[name])
             elif node.is_reporting and node.state != "locked":
                 cause = node.reason or "not_locked"
                 impairments[name] = Incident(name, cause, f"is not locked: {cause}")
@@ -78,6 +98,7 @@ class IncidentFinder:
                 impairments[name] = Incident(name, "unusable", summary)
         # Descendants lock later than a server that returns, and it remains their cause meanwhile.
         stack = [name for name in impairments if snapshot[name].is_reporting]
+        stack = [name for name in stack if snapshot[name].state != "out_of_phase"]
         while stack:
             for name in self.inventory[stack.pop()].parents:
                 if snapshot[name].was_recently_impaired and name not in impairments:
@@ -92,7 +113,9 @@ class IncidentFinder:
         if node.state == "down":
             # Its metrics may take the same network path as its time.
             return bool(parents) and all(snapshot[parent].state == "down" for parent in parents)
-        if node.state == "locked":
+        if node.state == "unserved":
+            return all(parent in impairments for parent in parents)
+        if node.state == "locked" or (self.inventory[name].third_party and parents):
             return node.parent in impairments
         # An impaired standby does not explain a wide bound below a healthy active parent.
         if node.reason == "bound_over_budget" and node.parent and node.parent not in impairments:
@@ -118,9 +141,9 @@ class IncidentFinder:
         for name in sorted(names):
             if self.inventory[name].role != "radio":
                 continue
-            if name in members:
+            if name in members and snapshot[name].state != "out_of_phase":
                 incident.unlocked_radios.append(name)
-            elif snapshot[name].state == "locked":
+            elif snapshot[name].state in HEALTHY_STATES:
                 incident.degraded_radios.append(name)
 
     def find_warnings(self, snapshot: Snapshot, impairments: dict[str, Incident]) -> list[Incident]:
@@ -168,6 +191,29 @@ class IncidentFinder:
                 summary = f"lacks the planned parent {', '.join(node.missing_parents)}"
                 yield Incident(name, "unplanned", summary, "warning")
 
+    def merge_third_party_incidents(
+        self, incidents: list[Incident], snapshot: Snapshot
+    ) -> list[Incident]:
+        """Third-party radios with one parent and one fault become one incident of that parent."""
+        groups: dict[tuple[str, str], list[Incident]] = defaultdict(list)
+        result = []
+        for item in incidents:
+            if (node := self.inventory[item.node]).third_party and node.parents:
+                groups[snapshot[item.node].parent or node.parents[0], item.cause].append(item)
+            else:
+                result.append(item)
+        for (name, cause), items in groups.items():
+            if len(items) == 1:
+                result += items
+                continue
+            radios = format_count(len(items), "third-party radio")
+            incident = Incident(name, f"radios_{cause}", f"has {radios} {cause.replace('_', ' ')}")
+            for item in items:
+                incident.unlocked_radios += item.unlocked_radios
+                incident.shifted_radios += item.shifted_radios
+            result.append(incident)
+        return result
+
     def find_incidents(self, snapshot: Snapshot) -> list[Incident]:
         """The incident with the most unlocked radios comes first."""
         nodes = {name: node for name, node in snapshot.items() if not node.is_faultless}
@@ -187,6 +233,7 @@ class IncidentFinder:
                 explained_names |= members
                 self.list_radios(impairments[name], members, snapshot)
                 incidents.append(impairments[name])
+        incidents = self.merge_third_party_incidents(incidents, snapshot)
         incidents += self.find_warnings(nodes, impairments)
         incidents += self.find_local_faults(nodes)
         return sorted(

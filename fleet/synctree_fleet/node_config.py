@@ -17,7 +17,6 @@ from .settings import merge_tables
 from .third_party_config import (
     add_third_party_radios,
     build_grandmaster_keys,
-    get_keys,
     index_third_party_radios,
 )
 
@@ -120,7 +119,7 @@ class ConfigBuilder:
                 kept["reference"] = {"max_error_ns": node.gnss_error_ns}
             config = merge_tables(merge_tables(config, node.settings.table), kept)
         if radios := self.third_party_radios.get(node.name):
-            add_third_party_radios(config, radios)
+            add_third_party_radios(config, classes, node, radios)
         if not config["network"]["interface"]:
             del config["network"]["interface"]
         return config
@@ -136,15 +135,16 @@ class ConfigBuilder:
         return text
 
     def select_third_party_peers(self) -> dict[object, Node]:
-        """Returns a daemon for each combination of third parties' settings and number of ports."""
+        """Returns a daemon for each combination of third parties' settings."""
         peers: dict[object, Node] = {}
         for name, node in self.plan.inventory.items():
             others = self.clients[name] if node.third_party else ()
             peers |= {(node.settings, other.settings): other for other in others}
             if radios := self.third_party_radios.get(name):
-                kinds = {(repr(get_keys(radio)), radio.parent_interface) for radio in radios}
-                keys = frozenset((text, bool(interface)) for text, interface in kinds)
-                peers[node.settings, keys, len(kinds)] = node
+                key = node.settings, frozenset(radio.settings for radio in radios)
+                # The one with the most radios is the first to exceed a limit.
+                if key not in peers or len(radios) > len(self.third_party_radios[peers[key].name]):
+                    peers[key] = node
         return peers
 
     def validate_settings(self, key_text: str) -> None:

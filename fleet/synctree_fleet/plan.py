@@ -1,6 +1,7 @@
 """The inputs of a plan, which its directory keeps for `commission` and `status`."""
 
 import contextlib
+import functools
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -43,6 +44,12 @@ class Plan:
             self.inventory = {
                 name: node for name, node in self.all_nodes.items() if name not in radios
             }
+
+    @functools.cached_property
+    def snapshot_nodes(self) -> Inventory:
+        """All nodes, in the order of a snapshot."""
+        radios = self.third_party_radios
+        return self.inventory | radios if radios else self.inventory
 
     def list_daemon_names(self) -> list[str]:
         return [name for name, node in self.inventory.items() if not node.third_party]

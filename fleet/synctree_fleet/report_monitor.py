@@ -10,7 +10,9 @@ from .phase_faults import Comparison, PhaseAnalyzer
 from .plan import Plan
 from .report_table import (
     DECODING_ERRORS,
+    FIRST_CLIENT_SECTION_INDEX,
     MAX_REPORT_AGE_S,
+    OWN_ADDRESS,
     ROW_HEADER,
     SECTION_HEADER_SIZE,
     STATE_LAYOUTS,
@@ -24,6 +26,7 @@ from .report_table import (
 from .scrape_reader import compile_sample_pattern, fetch_metrics, iterate_samples
 from .scrapes import get_endpoint_address
 from .snapshot import NodeState, Snapshot, is_unusable
+from .third_party_status import ThirdPartyMonitor
 
 # A daemon answers a scrape within 2 s, even if its event loop hangs.
 REQUEST_TIMEOUT_S = 2.5
@@ -44,10 +47,12 @@ class ReportMonitor:
     """Supports one caller thread. Each call starts scrapes of radios for `scrape_duration_s`."""
 
     def __init__(self, plan: Plan, scrape_duration_s: float) -> None:
+        self.third_parties = ThirdPartyMonitor(plan)
         self.plan, self.inventory = plan, plan.inventory
         self.scrape_duration_s = scrape_duration_s
         servers = [node for node in plan.inventory.values() if node.role != "radio"]
         self.server_names = {node.address: node.name for node in servers}
+        self.daemon_names = [node.name for node in servers if not node.third_party]
         self.names_by_checksum = {
             compute_address_checksum(node.address): node.name for node in servers
         }
@@ -60,9 +65,16 @@ class ReportMonitor:
         # For each server that has ever answered: when it stopped, or infinity.
         self.failure_times_s: dict[str, float] = {}
 
-    def select_rows(self, tables: dict[str, ReportTable]) -> dict[Node, Row]:
-        """Returns the newest row of each client. Only a planned parent can speak for it."""
+    def select_rows(
+        self, tables: dict[str, ReportTable]
+    ) -> tuple[dict[Node, Row], list[tuple[str, bytes]]]:
+        """Returns the newest state of each client, and each sender's sections on third parties.
+
+        Only a planned parent can speak for a client.
+        """
         selected: dict[Node, Row] = {}
+        client_rows: dict[tuple[str, int], tuple[int, bytes]] = {}
+        sections = []
         find_client, unpack_header = self.clients.get, ROW_HEADER.unpack_from
         header_size = ROW_HEADER.size
         for server_name, (table_time_s, rows) in tables.items():
@@ -72,9 +84,17 @@ class ReportMonitor:
                 offset += header_size + size
                 if (node := find_client(address)) and server_name in node.parents:
                     time_s = table_time_s - age_ms / 1000
-                    if node not in selected or time_s > selected[node][0]:
-                        selected[node] = time_s, rows[offset - size : offset]
-        return selected
+                    section = rows[offset - size : offset]
+                    if len(section) > 1 and section[1] >= FIRST_CLIENT_SECTION_INDEX:
+                        key = node.name, section[1]
+                        if key not in client_rows or age_ms < client_rows[key][0]:
+                            client_rows[key] = age_ms, section
+                    elif node not in selected or time_s > selected[node][0]:
+                        selected[node] = time_s, section
+                elif address == OWN_ADDRESS and age_ms < 1000 * MAX_REPORT_AGE_S:
+                    sections.append((server_name, rows[offset - size : offset]))
+        sections += [(name, section) for (name, _), (_, section) in client_rows.items()]
+        return selected, sections
 
     def get_source_name(self, node: Node, checksum: int) -> str:
         for name in node.parents:
@@ -207,7 +227,7 @@ class ReportMonitor:
     ) -> None:
         """A server that stops answering here is down, unless Prometheus has scraped it since."""
         time_s = time.time()
-        for name in self.server_names.values():
+        for name in self.daemon_names:
             if name in answered_names:
                 self.failure_times_s[name] = math.inf
             elif snapshot[name].state == "down" or (
@@ -216,14 +236,15 @@ class ReportMonitor:
             ):
                 self.failure_times_s[name] = min(self.failure_times_s.get(name, math.inf), time_s)
                 # Its parents were asked at the same time, so no later scrape can explain it.
-                parents = self.inventory[name].parents
+                names = self.inventory[name].parents
+                parents = [item for item in names if not self.inventory[item].third_party]
                 is_confirmed = not parents or not answered_names.isdisjoint(parents)
                 snapshot[name] = NodeState("down", is_confirmed=is_confirmed)
 
     def complete_snapshot(self, snapshot: Snapshot, scrape_times_s: dict[str, float]) -> None:
         """`snapshot` is of the present. `scrape_times_s` has its last successful scrapes."""
         time_s = time.time()
-        tables = fetch_tables(self.plan, self.server_names.values(), "/reports", TABLE_TIMEOUT_S)
+        tables = fetch_tables(self.plan, self.daemon_names, "/reports", TABLE_TIMEOUT_S)
         # One lost connection must not raise an alert.
         names = [
             name
@@ -234,9 +255,11 @@ class ReportMonitor:
         # If no server answers, this host is the likelier cause.
         if tables:
             self.add_server_failures(set(tables), snapshot, scrape_times_s)
-        rows = self.select_rows(tables)
+        rows, client_sections = self.select_rows(tables)
         comparisons = self.add_reports(rows, snapshot, time_s - MAX_REPORT_AGE_S)
-        if tables or all(snapshot[name].state == "down" for name in self.server_names.values()):
+        if tables or all(snapshot[name].state == "down" for name in self.daemon_names):
             self.add_silent_radios(rows, snapshot, time_s)
+        self.third_parties.add_grandmasters(snapshot)
         for name, fault in self.analyzer.find_faults(comparisons, snapshot).items():
             snapshot[name] = snapshot[name].copy_with_fault(fault)
+        self.third_parties.add_radios(snapshot, client_sections)

@@ -23,6 +23,9 @@ SECTION_HEADER_SIZE = 6
 STATE_FIELDS = struct.Struct(">BBBBBI")
 STATE_LINK = struct.Struct(">IB")
 MAX_LINK_COUNT = 16
+# From this index on, a section is about third-party clients. A server's own have no address.
+FIRST_CLIENT_SECTION_INDEX = 2 + MAX_LINK_COUNT
+OWN_ADDRESS = bytes(16)
 # By the number of links: the end of the fields that seldom change, and the bound and the offsets.
 STATE_LAYOUTS = [
     (
@@ -131,5 +134,5 @@ def fetch_tables(
             rows = body[len(TABLE_HEADER) :] if body.startswith(TABLE_HEADER) else b""
             tables[name] = ReportTable(time_s, rows)
 
-    run_requests(fetch_table, names)
+    run_requests(fetch_table, [name for name in names if not plan.inventory[name].third_party])
     return tables

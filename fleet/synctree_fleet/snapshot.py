@@ -45,6 +45,7 @@ QUERIES = {
 REPORT_QUERY = (
     "synctree_radio_reports > 0 or synctree_radio_info or synctree_radio_address_checksum"
 )
+HEALTHY_STATES = ("locked", "measured", "unmeasured")
 STATES_WITHOUT_DATA = ("stale", "unmonitored")
 
 
@@ -56,7 +57,8 @@ class PhaseFault(NamedTuple):
 @dataclass(slots=True)
 class NodeState:
     # Also "down" if the last scrape failed, "stale" if there is only an old report, and
-    # "unmonitored" if there is nothing recent.
+    # "unmonitored" if there is nothing recent. A third-party radio can also be "measured",
+    # "unmeasured", "out_of_phase" or "unserved".
     state: str = "unmonitored"
     parent: str | None = None  # The planned name, if the plan has the parent's address.
     reason: str | None = None
@@ -75,6 +77,9 @@ class NodeState:
     is_confirmed: bool = False  # It is down, and no parent's failure can explain that.
     is_inferred: bool = False  # Only its state is known, from a parent's counts of the reports.
     phase_fault: PhaseFault | None = None
+    # Of a third-party radio: its measured error, and the proven bound on that measurement.
+    error_ns: int | None = None
+    error_bound_ns: int | None = None
 
     @property
     def is_reporting(self) -> bool:

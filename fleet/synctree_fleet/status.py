@@ -13,12 +13,17 @@ from .addresses import parse_address
 from .classes import Table
 from .incidents import Incident, IncidentFinder
 from .plan import Plan
-from .snapshot import STATES_WITHOUT_DATA, Snapshot
+from .snapshot import HEALTHY_STATES, STATES_WITHOUT_DATA, Snapshot
 from .text_format import format_count, format_names, truncate_lines
+from .third_party_status import get_phase_budget_ns
 
 RANKED_RADIO_COUNT = 20
-STATES = ("locked", "holdover", "free-running", "down", *STATES_WITHOUT_DATA)
-STATE_RANKS = {"locked": 1, "stale": 2, "unmonitored": 3}
+STATES = (
+    *HEALTHY_STATES,
+    *("holdover", "free-running", "out_of_phase", "unserved", "down"),
+    *STATES_WITHOUT_DATA,
+)
+STATE_RANKS = {"locked": 1, "measured": 1, "unmeasured": 2, "stale": 2, "unmonitored": 3}
 RADIO_LIST_KEYS = ("unlocked", "degraded", "shifted")
 
 
@@ -32,7 +37,7 @@ def describe_incident(incident: Incident, limit: int | None) -> Table:
 
 class FleetStatus:
     def __init__(self, plan: Plan, finder: IncidentFinder, snapshot: Snapshot, time_s: float):
-        self.inventory = plan.inventory
+        self.inventory = plan.snapshot_nodes
         self.classes = plan.classes
         self.planned_paths = finder.planned_paths
         self.snapshot = snapshot
@@ -70,8 +75,13 @@ class FleetStatus:
     def worst_radio_names(self) -> list[str]:
         return self.rank_radios(RANKED_RADIO_COUNT)
 
-    def get_budget_ns(self, name: str) -> float:
-        return self.classes.get_phase_budget_ns(self.inventory[name])
+    def compute_margin_ns(self, name: str) -> float | None:
+        node, state = self.inventory[name], self.snapshot[name]
+        if state.error_ns is not None:
+            return get_phase_budget_ns(node) - abs(state.error_ns)
+        if state.bound_ns is None:
+            return None
+        return self.classes.get_phase_budget_ns(node) - state.bound_ns
 
     def get_tree_parent(self, name: str) -> str | None:
         """Returns the active parent. A node without any source is listed below its planned one."""
@@ -94,6 +104,8 @@ class FleetStatus:
                 if (budget_ns := budgets_ns.get(node.settings)) is None:
                     budget_ns = budgets_ns[node.settings] = self.classes.get_phase_budget_ns(node)
                 margin_ns = -math.inf if state.bound_ns is None else budget_ns - state.bound_ns
+                if state.error_ns is not None:
+                    margin_ns = get_phase_budget_ns(node) - abs(state.error_ns)
                 ranks.append((STATE_RANKS.get(state.state, 0), margin_ns, index, node.name))
         return [rank[-1] for rank in heapq.nsmallest(count, ranks)]
 
@@ -106,9 +118,10 @@ class FleetStatus:
             "reason": node.reason,
             "parent": node.parent,
             "bound_ns": node.bound_ns,
-            "margin_ns": None
-            if node.bound_ns is None
-            else self.get_budget_ns(name) - node.bound_ns,
+            "margin_ns": self.compute_margin_ns(name),
+            "third_party": self.inventory[name].third_party,
+            "error_ns": node.error_ns,
+            "error_bound_ns": node.error_bound_ns,
             "child_count": self.client_counts[name],
             "alarms": node.alarms,
             "draining": node.is_draining,
@@ -262,8 +275,10 @@ class FleetStatus:
                 text += f"\n  out of phase: {format_names(incident.shifted_radios)}"
             descriptions.append(text)
         lines += [*truncate_lines(descriptions), ""]
-        keys = ("name", "state", "margin_ns", "bound_ns", "parent")
+        keys = ["name", "state", "margin_ns", "bound_ns", "parent"]
         radios = self.describe_fleet(RANKED_RADIO_COUNT)["radios"]["nodes"]
+        if any(radio["third_party"] for radio in radios):
+            keys += ["error_ns", "error_bound_ns"]
         rows = [[key.upper() for key in keys]]
         rows += [["-" if row[key] is None else str(row[key]) for key in keys] for row in radios]
         widths = [max(map(len, column)) for column in zip(*rows)]

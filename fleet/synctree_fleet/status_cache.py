@@ -94,7 +94,7 @@ class StatusCache:
     def __init__(self, plan: Plan, client: PrometheusClient, contacts_nodes: bool) -> None:
         self.client, self.plan_version = client, read_plan_version(plan.directory)
         self.scrape_duration_s = SCRAPE_DURATION_S if contacts_nodes else None
-        snapshots = SnapshotCache(list(plan.inventory), HISTORY_DURATION_S + MAX_AGE_S)
+        snapshots = SnapshotCache(list(plan.snapshot_nodes), HISTORY_DURATION_S + MAX_AGE_S)
         self.plan_state = self.create_plan_state(plan, snapshots)
         self.max_age_s: float = MAX_AGE_S
         self.find_cached_status = functools.lru_cache(maxsize=4)(self.load_cached_status)
@@ -116,7 +116,7 @@ class StatusCache:
         plan, _, snapshots, _ = self.plan_state
         if (version := read_plan_version(plan.directory)) != self.plan_version:
             plan = load_plan(plan.directory)
-            if (names := list(plan.inventory)) != snapshots.node_names:
+            if (names := list(plan.snapshot_nodes)) != snapshots.node_names:
                 snapshots = SnapshotCache(names, snapshots.retention_s)
             self.plan_state = self.create_plan_state(plan, snapshots)
             self.plan_version = version

@@ -113,6 +113,7 @@ class StepSelector:
     def finish_config(self, name: str, config: Table, edit_time_ms: int) -> Table:
         if not self.view.is_released_daemon(name):
             return set_edit_time(config, edit_time_ms)
+        config.pop("monitor", None)
         for table in config.get("parent", ()):
             remove_unreleased_path_keys(table)
         if "healthy_holdover_ns" in config.get("reference", ()):

@@ -6,6 +6,8 @@ from .classes import Classes, Table
 from .inventory import Node
 from .plan import Plan
 
+PROBE_LIMITS = ("max_asymmetry_ns", "min_round_trip_ns", "max_correction_error_ppm")
+
 
 def index_third_party_radios(plan: Plan) -> dict[str, list[Node]]:
     """Returns the third-party radios by the name of each parent."""
@@ -57,8 +59,27 @@ def add_ethernet_ports(config: Table, radios: list[Node]) -> None:
     config["ethernet_port"] = ports
 
 
-def add_third_party_radios(config: Table, radios: list[Node]) -> None:
+def build_monitor_tables(classes: Classes, parent: Node, radios: list[Node]) -> list[Table]:
+    tables: dict[object, Table] = {}
+    for radio in radios:
+        key = radio.parent_interface, radio.get_link(parent), radio.settings
+        if key not in tables:
+            limits, settings = classes.get_path_limits(key[1]), radio.settings.third_party
+            table = tables[key] = {name: limits[name] for name in PROBE_LIMITS if name in limits}
+            table |= {name: settings[name] for name in ("timescale", "probe") if name in settings}
+            if radio.parent_interface:
+                table["interface"] = radio.parent_interface
+            elif port := radio.settings.get_value("network", "port"):
+                table["port"] = port
+        tables[key].setdefault("clients", []).append(radio.address)
+    return list(tables.values())
+
+
+def add_third_party_radios(
+    config: Table, classes: Classes, parent: Node, radios: list[Node]
+) -> None:
     """Replaces members of `config`, and changes none of its tables."""
+    config["monitor"] = [*config.get("monitor", ()), *build_monitor_tables(classes, parent, radios)]
     unicast_radios = [radio for radio in radios if not radio.parent_interface]
     if unicast_radios and "authentication" in config:
         add_unicast_keys(config, unicast_radios)

@@ -1,6 +1,7 @@
 // PTP messages in Ethernet frames, as the I/O-free components see them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -17,6 +18,19 @@ inline constexpr std::uint16_t kPtpEtherType = 0x88F7;
 /// ITU-T G.8275.1 6.2.6: a port sends to one of these two addresses, and receives from both.
 inline constexpr MacAddress kNonForwardableAddress{0x01, 0x80, 0xC2, 0x00, 0x00, 0x0E};
 inline constexpr MacAddress kForwardableAddress{0x01, 0x1B, 0x19, 0x00, 0x00, 0x00};
+
+/// Components that distinguish their peers by endpoint take a MAC address in this form.
+[[nodiscard]] inline Endpoint make_frame_endpoint(const MacAddress& address) {
+  Endpoint endpoint;
+  std::ranges::copy(address, endpoint.address.begin());
+  return endpoint;
+}
+
+[[nodiscard]] inline MacAddress get_mac_address(const Endpoint& frame_endpoint) {
+  MacAddress address{};
+  std::copy_n(frame_endpoint.address.begin(), address.size(), address.begin());
+  return address;
+}
 
 struct IncomingFrame {
   std::size_t port_index = 0;  ///< In `NodeConfig::ethernet_ports`.

@@ -51,6 +51,22 @@ std::string format_address(const IpAddress& address) {
   return std::string(text);
 }
 
+std::optional<MacAddress> parse_mac_address(std::string_view text) {
+  MacAddress address{};
+  if (text.size() != 3 * address.size() - 1) return std::nullopt;
+  for (std::size_t index = 0; index < address.size(); ++index) {
+    const auto octet = parse_integer<std::uint8_t>(text.substr(3 * index, 2), 16);
+    const char separator = index == 0 ? ':' : text[3 * index - 1];
+    if (!octet || (separator != ':' && separator != '-')) return std::nullopt;
+    address[index] = *octet;
+  }
+  return address;
+}
+
+std::string format_mac_address(const MacAddress& address) {
+  return fmt::format("{:02X}", fmt::join(address, ":"));
+}
+
 std::string format_endpoint(const Endpoint& endpoint) {
   const std::string address = format_address(endpoint.address);
   return is_ipv4_text(address) ? fmt::format("{}:{}", address, endpoint.event_port)

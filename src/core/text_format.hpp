@@ -7,7 +7,7 @@
 #include <string_view>
 
 #include "core/data_sets.hpp"
-#include "core/packet.hpp"
+#include "core/frame.hpp"
 
 namespace synctree {
 
@@ -23,10 +23,13 @@ template <typename Integer>
 [[nodiscard]] std::optional<IpAddress> parse_address(const std::string& text);
 /// Parses "ADDRESS/PREFIX_LENGTH", or a single address.
 [[nodiscard]] std::optional<IpNetwork> parse_network(const std::string& text);
+/// Parses six pairs of hexadecimal digits, separated by ':' or '-'.
+[[nodiscard]] std::optional<MacAddress> parse_mac_address(std::string_view text);
 /// Parses 16 hexadecimal digits; '.', ':' and '-' are ignored.
 [[nodiscard]] std::optional<ClockIdentity> parse_identity(std::string text);
 
 [[nodiscard]] std::string format_address(const IpAddress& address);
+[[nodiscard]] std::string format_mac_address(const MacAddress& address);
 /// Returns "192.0.2.1:319" or "[2001:db8::1]:319".
 [[nodiscard]] std::string format_endpoint(const Endpoint& endpoint);
 /// Returns the form that linuxptp prints, such as "001122.fffe.334455".

@@ -198,6 +198,7 @@ ReplyGenerator Daemon::handle_request(std::string_view request_line) {
 
 Json Daemon::execute_command(const std::string& command, const Json& request) {
   if (command == "status") return get_status();
+  if (command == "monitor") return client_reporter_.encode_clients();
   if (command == "monotonic-time") return read_monotonic_time().time_since_epoch().count();
   if (command == "clock-offset") return get_leased_reference().measure_clock_offset().count();
   if (command == "drain" || command == "undrain") {
@@ -251,6 +252,7 @@ Json Daemon::get_status() {
   status["active_key_id"] = keys ? Json(keys->active_key_id) : Json();
   status["system_clock"] = encode_system_clocks(measure_system_clock(runtime_));
   status["ethernet_ports"] = encode_ethernet_ports(node_status.ethernet_ports);
+  status["monitor"] = client_reporter_.encode_summary();
   status["limits"] = encode_limits(config_);
   status["config"] = encode_config_digest(config_.digest);
   status["alarms"] = alarms_.get_messages();
@@ -294,6 +296,7 @@ void Daemon::apply_config(DaemonConfig loaded) {
   runtime_.reconfigure(next.node);
   config_ = std::move(next);
   leap_table_monitor_.request_update();
+  client_reporter_.request_update();
   monitor_parent_interfaces();
   log_event(LogLevel::kInfo, "reloaded", {{"path", config_path_}});
   alarms_.update_alarm(Alarm::kCannotLock, check_lock_feasibility(config_).error);

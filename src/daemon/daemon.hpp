@@ -12,6 +12,7 @@
 #include "daemon/health_monitor.hpp"
 #include "daemon/interface_monitor.hpp"
 #include "daemon/lost_grant_canceller.hpp"
+#include "daemon/metrics/client_reporter.hpp"
 #include "daemon/metrics/metrics_exporter.hpp"
 #include "daemon/metrics/report_service.hpp"
 #include "daemon/output/chrony_output.hpp"
@@ -68,6 +69,7 @@ class Daemon {
                                   update_report(publisher, now);
                                 }};
   NodeRuntime runtime_;
+  ClientReporter client_reporter_{loop_, runtime_, report_service_};
   ConfigReloader config_reloader_;
   HealthMonitor health_monitor_;
   StateSaver state_saver_;

@@ -342,7 +342,12 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     if (counters.requested_transmit_timestamp_count != request_count)
       frames_.yield_timestamp_slot();
     frames_.send_frames(frame_context_);
-    for (const auto& worker : workers_) worker->check_thread();
+    for (const auto& worker : workers_) {
+      worker->check_thread();
+      worker->forward_packets([this](const IncomingPacket& packet) {
+        handle_packet(oscillator_.read_instant(), packet);
+      });
+    }
     collect_objections();
     complete_call();
   }

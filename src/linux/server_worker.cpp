@@ -3,8 +3,14 @@
 #include <algorithm>
 
 #include "linux/posix_clock.hpp"
+#include "ptp/monitor/probe_port.hpp"
 
 namespace synctree {
+namespace {
+
+constexpr std::size_t kMaxQueuedPacketCount = 256;
+
+}  // namespace
 
 void SnapshotChannel::store_snapshot(const ServiceSnapshot& snapshot) {
   const std::scoped_lock lock(mutex_);
@@ -126,7 +132,21 @@ void ServerWorker::handle_packet(Instant now, const IncomingPacket& packet) {
   // The transport has checked the oscillator only for event packets.
   if (!(packet.channel == Channel::kEvent ? update_snapshot() : check_timestamps())) return;
   Message message;
-  if (port_.receive_message(packet, message)) server_.handle_message(now, packet, message);
+  if (!port_.receive_message(packet, message)) return;
+  if (!is_monitor_message(message)) return server_.handle_message(now, packet, message);
+  const std::scoped_lock lock(queue_mutex_);
+  if (monitor_packets_.size() < kMaxQueuedPacketCount)
+    monitor_packets_.push_back({packet, {packet.payload.begin(), packet.payload.end()}});
+}
+
+void ServerWorker::forward_packets(const std::function<void(const IncomingPacket&)>& handler) {
+  std::unique_lock lock(queue_mutex_);
+  std::vector<QueuedPacket> packets = std::exchange(monitor_packets_, {});
+  lock.unlock();
+  for (auto& [packet, payload] : packets) {
+    packet.payload = payload;
+    handler(packet);
+  }
 }
 
 void ServerWorker::handle_timestamp(TimestampToken token, OscillatorTime transmit_time) {

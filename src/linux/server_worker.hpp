@@ -53,9 +53,16 @@ class ServerWorker final : private TransportHandler {
   void accumulate_counters(RuntimeCounters& counters) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
   void append_objections(ClientObjections& objections) const;
+  /// Moves the received NetSync Monitor packets, which only the node handles, to `handler`.
+  void forward_packets(const std::function<void(const IncomingPacket&)>& handler);
   void append_client_contacts(std::vector<ClientContact>& contacts);
 
  private:
+  struct QueuedPacket {
+    IncomingPacket packet;
+    std::vector<std::uint8_t> payload;
+  };
+
   void run_thread(const std::stop_token& stop_token);
   [[nodiscard]] std::unique_lock<std::mutex> lock_state() const;
   /// Returns false if the oscillator epoch has changed, which outdates the queued timestamps.
@@ -84,6 +91,9 @@ class ServerWorker final : private TransportHandler {
   Transport transport_;
   MessagePort port_;
   Server server_;
+
+  std::mutex queue_mutex_;
+  std::vector<QueuedPacket> monitor_packets_;
 
   mutable std::mutex state_mutex_;
   mutable std::mutex fairness_mutex_;

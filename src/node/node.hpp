@@ -103,6 +103,8 @@ class Node {
   [[nodiscard]] ExportedState export_state(Instant now) const;
   [[nodiscard]] NodeStatus get_status(Instant now) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
+  /// Returns the clients of `NodeConfig::monitors`. `list_clients` has the unicast ones' grants.
+  [[nodiscard]] std::vector<MonitoredClient> list_monitored_clients(Instant now) const;
 
  private:
   class Implementation;

@@ -111,6 +111,35 @@ void Node::Implementation::configure_ethernet_ports(MonotonicTime now) {
   if (!ethernet_ && !config_.ethernet_ports.empty())
     ethernet_ = std::make_unique<EthernetPortSet>(snapshot_, output_, ethernet_seed_);
   if (ethernet_) ethernet_->reconfigure(now, config_.ethernet_ports, config_.port);
+  if (monitor_ || !config_.monitors.empty()) get_monitor().reconfigure(ethernet_.get());
+}
+
+NodeMonitor& Node::Implementation::get_monitor() {
+  if (!monitor_) {
+    monitor_ = std::make_unique<NodeMonitor>(NodeMonitor::NodeView{
+        config_, port_,
+        [this] { return has_locked_ && !state_.is_quiet ? &clock_.get_record() : nullptr; },
+        [this](Instant now) { return get_status(now); }});
+  }
+  return *monitor_;
+}
+
+NodeStatus Node::Implementation::get_status(Instant now) const {
+  const ClockReading reading = read_clock(now);
+  NodeStatus status{.role = config_.role,
+                    .identity = config_.port.identity,
+                    .clock = reading,
+                    .reason = get_reason(reading),
+                    .grandmaster = compute_announced_data(reading),
+                    .serving = is_serving(),
+                    .draining = is_draining_,
+                    .disputed = state_.is_disputed,
+                    .port = port_.get_counters()};
+  status.premises = edits_.get_premises();
+  if (server_) status.server = server_->get_counters();
+  if (ethernet_) status.ethernet_ports = ethernet_->list_statuses();
+  if (parents_) parents_->describe_parents(now, status);
+  return status;
 }
 
 void Node::Implementation::serve_ethernet_ports(Instant now) {

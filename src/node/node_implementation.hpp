@@ -4,6 +4,7 @@
 #include "core/leap_second.hpp"
 #include "node/grandmaster_record.hpp"
 #include "node/node.hpp"
+#include "node/node_monitor.hpp"
 #include "node/pause_tracker.hpp"
 #include "node/tick_schedule.hpp"
 #include "ptp/multicast/port_set.hpp"
@@ -21,6 +22,9 @@ class Node::Implementation {
   [[nodiscard]] static Duration compute_tick_period(const NodeConfig& config,
                                                     double survey_rate_hz = 0);
   void configure_ethernet_ports(MonotonicTime now);
+  /// Creates the monitor if necessary.
+  NodeMonitor& get_monitor();
+  [[nodiscard]] NodeStatus get_status(Instant now) const;
 
   [[nodiscard]] bool has_server() const {
     return server_ || (ethernet_ && ethernet_->has_server());
@@ -87,6 +91,7 @@ class Node::Implementation {
   std::string port_name_;  ///< As in `Declarations`.
   std::uint64_t ethernet_seed_;
   ClientObjections worker_objections_;
+  std::unique_ptr<NodeMonitor> monitor_;  ///< Null until the node sends or receives a probe.
 };
 
 }  // namespace synctree

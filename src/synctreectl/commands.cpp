@@ -84,6 +84,10 @@ void print_clients(const CommandOptions& options) {
   print_result(options, create_client(options).send_request("clients"), format_clients);
 }
 
+void print_monitored_clients(const CommandOptions& options) {
+  print_result(options, create_client(options).send_request("monitor"), format_monitored_clients);
+}
+
 void print_ports(const CommandOptions& options) {
   const Json status = create_client(options).send_request("status");
   print_result(options, status.value("ethernet_ports", Json::array()), format_ports);

@@ -21,6 +21,7 @@ struct CommandOptions {
 void print_status(const CommandOptions& options);
 void print_sources(const CommandOptions& options);
 void print_clients(const CommandOptions& options);
+void print_monitored_clients(const CommandOptions& options);
 void print_ports(const CommandOptions& options);
 void print_oran_sync(const CommandOptions& options);
 /// Also waits for a daemon that is still starting.

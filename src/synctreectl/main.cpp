@@ -29,6 +29,8 @@ void add_query_commands(CLI::App& app, CommandOptions& options) {
     print_clients(options);
   });
   app.add_subcommand("ports", "List the G.8275.1 ports")->callback([&] { print_ports(options); });
+  app.add_subcommand("monitor", "List the monitored third-party clients and their errors")
+      ->callback([&] { print_monitored_clients(options); });
   app.add_subcommand("o-ran-sync", "Print the status as JSON of the YANG model o-ran-sync")
       ->callback([&] { print_oran_sync(options); });
   auto* wait = app.add_subcommand("wait-locked", "Wait until the clock is locked");

@@ -183,6 +183,18 @@ std::string format_ports(const Json& ports) {
   return format_table(rows);
 }
 
+std::string format_monitored_clients(const Json& clients) {
+  std::vector<Row> rows{{"ADDRESS", "INTERFACE", "SERVICE", "ERROR_NS", "BOUND_NS", "CONFIRMED_NS",
+                         "ROUND_TRIP_NS", "CLASS"}};
+  for (const Json& client : clients) {
+    Row& row = rows.emplace_back();
+    for (const char* key : {"address", "interface", "service", "error_ns", "error_bound_ns",
+                            "confirmed_error_ns", "round_trip_ns", "clock_class"})
+      row.push_back(format_member(client, key));
+  }
+  return format_table(rows);
+}
+
 std::string format_clients(const Json& clients) {
   std::vector<Row> rows{
       {"ADDRESS", "IDENTITY", "TYPE", "STANDBY", "RATE_HZ", "REMAINING_S", "KEY"}};

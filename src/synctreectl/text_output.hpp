@@ -14,6 +14,7 @@ namespace synctree {
 /// Returns the keys to add to each [[parent]] table.
 [[nodiscard]] std::string format_calibrations(const Json& sources);
 [[nodiscard]] std::string format_clients(const Json& clients);
+[[nodiscard]] std::string format_monitored_clients(const Json& clients);
 [[nodiscard]] std::string format_ports(const Json& ports);
 
 }  // namespace synctree

@@ -21,7 +21,10 @@ inline constexpr std::size_t kMaxSectionSize = 206;
 inline constexpr std::size_t kStateSectionIndex = 0;
 inline constexpr std::size_t kNodeSectionIndex = 1;
 inline constexpr std::size_t kFirstLinkSectionIndex = 2;
-inline constexpr std::size_t kMaxSectionCount = kFirstLinkSectionIndex + kMaxReportedLinkCount;
+inline constexpr std::size_t kFirstClientSectionIndex =
+    kFirstLinkSectionIndex + kMaxReportedLinkCount;
+inline constexpr std::size_t kMaxClientSectionCount = 14;
+inline constexpr std::size_t kMaxSectionCount = kFirstClientSectionIndex + kMaxClientSectionCount;
 
 /// A wire code is an index into one of these lists, so only append to them.
 inline constexpr auto kReportedConditions = std::to_array<std::string_view>(

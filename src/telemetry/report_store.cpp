@@ -69,17 +69,36 @@ void ReportStore::visit_reports(MonotonicTime now,
   }
 }
 
+void ReportStore::set_own_sections(MonotonicTime now, std::vector<Section> sections) {
+  const std::scoped_lock lock(own_mutex_);
+  own_sections_.clear();
+  for (Section& section : sections) own_sections_.push_back({std::move(section), 0, now});
+}
+
+std::vector<StoredSection> ReportStore::get_own_sections() const {
+  const std::scoped_lock lock(own_mutex_);
+  return own_sections_;
+}
+
 std::string format_report_table(const ReportStore& store, MonotonicTime now,
                                 bool includes_details) {
   std::string table(kTableHeader);
   store.visit_reports(now, [&](const StoredReport& report) {
     const std::uint32_t generation = report.sections[kStateSectionIndex].generation;
-    for (const StoredSection& section : report.sections) {
-      if (!section.bytes.empty() && section.generation == generation)
-        append_row(table, report.address, section, now);
-      if (!includes_details) break;
+    for (std::size_t index = 0; const StoredSection& section : report.sections) {
+      const bool is_included =
+          index < kFirstClientSectionIndex
+              ? section.generation == generation &&
+                    (index == kStateSectionIndex || includes_details)
+              : !includes_details && now - section.receive_time < kMaxReportAge;
+      if (is_included && !section.bytes.empty()) append_row(table, report.address, section, now);
+      ++index;
     }
   });
+  if (!includes_details) {
+    for (const StoredSection& section : store.get_own_sections())
+      append_row(table, {}, section, now);
+  }
   return table;
 }
 

@@ -44,6 +44,10 @@ class ReportStore {
   void visit_reports(MonotonicTime now,
                      const std::function<void(const StoredReport&)>& visitor) const;
 
+  /// Replaces the sections about the server's own third-party clients.
+  void set_own_sections(MonotonicTime now, std::vector<Section> sections);
+  [[nodiscard]] std::vector<StoredSection> get_own_sections() const;
+
  private:
   using Key = std::pair<IpAddress, ClockIdentity>;
   struct Shard {
@@ -53,10 +57,12 @@ class ReportStore {
   };
 
   mutable std::array<Shard, kShardCount> shards_;
+  mutable std::mutex own_mutex_;
+  std::vector<StoredSection> own_sections_;
 };
 
-/// Returns the table of `GET /reports`: the state of each client, and with `includes_details` its
-/// other sections of the same generation.
+/// Returns the table of `GET /reports`: the state of each client, and the sections about third
+/// parties. With `includes_details`, the client's other sections of its generation replace those.
 [[nodiscard]] std::string format_report_table(const ReportStore& store, MonotonicTime now,
                                               bool includes_details);
 

@@ -11,6 +11,7 @@
 #include "daemon/config/authentication_config.hpp"
 #include "daemon/config/default_identity.hpp"
 #include "daemon/config/ethernet_config.hpp"
+#include "daemon/config/monitor_tables.hpp"
 #include "daemon/config/source_config.hpp"
 #include "daemon/control/unix_socket.hpp"
 #include "linux/udp/socket_address.hpp"
@@ -139,12 +140,8 @@ FastPathMode read_fast_path_mode(const TomlTable& table, const RuntimeConfig& ru
 
 void read_server(const TomlTable& table, DaemonConfig& config) {
   ServerConfig& server = config.node.server;
-  const bool has_serving_port = config.node.has_ethernet_port(EthernetRole::kServer);
-  for (const TomlValue& network : has_serving_port
-                                      ? table.get_array("allowed_networks")
-                                      : table.get_value("allowed_networks").to_array()) {
-    server.allowed_networks.push_back(to_network(network));
-  }
+  if (!config.node.has_ethernet_port(EthernetRole::kServer))
+    std::ignore = table.get_value("allowed_networks");  // It throws if the key is absent.
   server.max_clients = table.get_integer("max_clients", server.max_clients, {0, 1e6});
   if (const auto rate_hz = table.find_number("max_exchange_rate_hz", {16, 1e9}))
     server.max_exchange_rate_hz = *rate_hz;
@@ -294,14 +291,6 @@ std::optional<Endpoint> read_metrics(const TomlTable& root) {
                   table.get_value("port").to_integer<std::uint16_t>({.min = 1})};
 }
 
-/// Returns `applies`. Throws if it is false and `key` is present.
-bool check_role(const TomlTable& root, std::string_view key, Role role, bool applies) {
-  if (!applies && root.find_value(key)) {
-    root.throw_error(key, fmt::format(R"(is not allowed with role = "{}")", to_string(role)));
-  }
-  return applies;
-}
-
 }  // namespace
 
 DaemonConfig load_config(const std::string& path) {
@@ -335,9 +324,17 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   if (role != Role::kGrandmaster) {
     config.node.parents = read_parents(root, config);
   }
-  if (check_role(root, "server", role, role != Role::kRadio)) {
-    read_server(root.get_table("server"), config);
+  const TomlTable server = root.get_table("server");
+  // A radio answers only NetSync Monitor probes.
+  for (const TomlValue& network : server.get_array("allowed_networks"))
+    config.node.server.allowed_networks.push_back(to_network(network));
+  if (role != Role::kRadio) {
+    read_server(server, config);
+  } else if (server.list_entries().size() > (server.find_value("allowed_networks") ? 1 : 0)) {
+    root.throw_error("server",
+                     R"(is not allowed with role = "radio", except for its allowed_networks)");
   }
+  config.node.monitors = read_monitors(root, config.node);
   if (role == Role::kGrandmaster) {
     read_reference(root.get_table("reference"), config);
   } else if (root.find_value("reference")) {

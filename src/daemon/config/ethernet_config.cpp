@@ -4,8 +4,8 @@
 #include <net/if.h>
 
 #include <algorithm>
-#include <boost/algorithm/string.hpp>
 
+#include "core/text_format.hpp"
 #include "util/toml/toml_reader.hpp"
 
 namespace synctree {
@@ -13,15 +13,9 @@ namespace {
 
 constexpr NumberRange kLatencyRangeNs{-1e6, 1e6};
 
-std::string format_mac_address(const MacAddress& address) {
-  return fmt::format("{:02X}", fmt::join(address, ":"));
-}
-
 MacAddress to_multicast_address(const TomlValue& value) {
-  const std::string text = boost::replace_all_copy(value.to_string(), "-", ":");
-  for (const MacAddress& address : {kNonForwardableAddress, kForwardableAddress}) {
-    if (boost::iequals(text, format_mac_address(address))) return address;
-  }
+  const MacAddress address = parse_mac_address(value.to_string()).value_or(MacAddress{});
+  if (address == kNonForwardableAddress || address == kForwardableAddress) return address;
   value.throw_error(fmt::format("must be {:?} or {:?}, got {:?}",
                                 format_mac_address(kNonForwardableAddress),
                                 format_mac_address(kForwardableAddress), value.to_string()));

@@ -241,6 +241,15 @@ void add_limits_families(std::vector<MetricFamily>& families, const Json& limits
   for (const Json& parent : limits.at("parents")) add_labels_sample(family, parent);
 }
 
+void add_monitor_families(std::vector<MetricFamily>& families, const Json& summary) {
+  constexpr MetricDefinition kError{"monitored_max_error_seconds", "/max_confirmed_error_ns",
+                                    "Largest confirmed error of a monitored client.", kNano};
+  auto& family = add_family(families, "monitored_clients", "Third-party clients by state.");
+  for (const auto& [state, count] : summary.at("counts").items())
+    add_sample(family, count, {{"state", state}});
+  add_json_sample(add_family(families, kError.name, kError.help), kError, summary);
+}
+
 void add_report_families(std::vector<MetricFamily>& families, const Json& summary) {
   constexpr MetricDefinition kBound{"radio_max_bound_seconds", "/max_bound_ns",
                                     "Widest bound in the radios' recent reports.", kNano};
@@ -268,6 +277,8 @@ std::string format_metrics(const Json& status) {
     add_labels_sample(add_family(families, "config_info", "Digests of the running configuration."),
                       status.at("config"));
     if (status.contains("reports")) add_report_families(families, status.at("reports"));
+    if (const Json summary = status.value("monitor", Json()); !summary.is_null())
+      add_monitor_families(families, summary);
   }
   add_sample(add_family(families, "up", "1 if the event loop answers."), status.is_null() ? 0 : 1);
   std::erase_if(families, [](const MetricFamily& family) { return family.metric.empty(); });

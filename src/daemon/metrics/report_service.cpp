@@ -24,6 +24,13 @@ void ReportService::attach_config(NodeConfig& config) {
   request_update();
 }
 
+void ReportService::post_client_sections(MonotonicTime now, std::vector<Section> sections) {
+  if (store_) return store_->set_own_sections(now, std::move(sections));
+  sections.resize(kMaxClientSectionCount);
+  for (std::size_t index = kFirstClientSectionIndex; Section & section : sections)
+    publisher_.get_outbox().post_section(index++, std::move(section));
+}
+
 void ReportService::request_update() {
   if (has_parents_) timer_.set_deadline({});
 }

@@ -21,6 +21,8 @@ class ReportService {
   void attach_config(NodeConfig& config);
   /// Updates the report before the node's next request.
   void request_update();
+  /// A radio sends them to its parents, and a server adds them to its table.
+  void post_client_sections(MonotonicTime now, std::vector<Section> sections);
   /// Returns null on a radio.
   [[nodiscard]] const ReportStore* get_store() const { return store_.get(); }
 

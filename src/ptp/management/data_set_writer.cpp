@@ -4,17 +4,16 @@
 #include <boost/endian/conversion.hpp>
 #include <cmath>
 
-#include "ptp/wire/layout.hpp"
+#include "ptp/wire/data_set_codec.hpp"
 
 namespace synctree {
 namespace {
 
+using layout::write_time_interval;
+using layout::write_time_properties;
+
 constexpr std::uint8_t kEndToEndMechanism = 1;
 constexpr std::uint8_t kAnnounceReceiptTimeout = 3;
-constexpr std::uint16_t kUnknownVariance = 0xFFFF;
-constexpr std::int32_t kUnknownPhaseChangeRate = INT32_MAX;
-/// A TimeInterval holds nanoseconds times 2^16, up to about 39 hours.
-constexpr double kMaxTimeIntervalNs = 1.4e14;
 
 /// Returns offsetFromMaster, which is positive when this node is ahead.
 double get_offset_ns(const ParentStatus* parent) {
@@ -35,11 +34,6 @@ GrandmasterData get_own_attributes(const ManagedNode& node) {
   return clock;
 }
 
-void write_time_interval(ByteWriter& writer, double interval_ns) {
-  writer.write<std::int64_t>(std::llrint(
-      std::ldexp(std::clamp(interval_ns, -kMaxTimeIntervalNs, kMaxTimeIntervalNs), 16)));
-}
-
 void write_default_data_set(ByteWriter& writer, const ManagedNode& node) {
   writer.write(layout::pack_flags(/*twoStepFlag*/ true, node.is_client_only()));
   writer.write<std::uint8_t>(0);
@@ -58,21 +52,12 @@ void write_current_data_set(ByteWriter& writer, const NodeStatus& status) {
 void write_parent_data_set(ByteWriter& writer, const ManagedNode& node) {
   const NodeStatus& status = node.status;
   const ParentStatus* parent = status.find_active_parent();
-  layout::write_port_identity(
-      writer, parent != nullptr ? parent->identity : PortIdentity{node.config.port.identity, 0});
-  writer.write<std::uint16_t>(0);  // parentStats: the next two fields are not computed.
-  writer.write(kUnknownVariance);
-  writer.write(kUnknownPhaseChangeRate);
   GrandmasterData grandmaster = parent != nullptr ? status.grandmaster : get_own_attributes(node);
   grandmaster.quality =
       status.grandmaster.quality;  // A radio's own class says nothing of its time.
-  layout::write_clock_attributes(writer, grandmaster);
-}
-
-void write_time_properties(ByteWriter& writer, const TimeProperties& properties) {
-  writer.write(properties.current_utc_offset);
-  writer.write(layout::pack_time_flags(properties));
-  writer.write(properties.time_source);
+  layout::write_parent_data_set(
+      writer, parent != nullptr ? parent->identity : PortIdentity{node.config.port.identity, 0},
+      grandmaster);
 }
 
 void write_grandmaster_settings(ByteWriter& writer, const ManagedNode& node) {

@@ -7,18 +7,9 @@
 
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
+#include "ptp/wire/port_state.hpp"
 
 namespace synctree {
-
-enum class PortState : std::uint8_t {
-  kFaulty = 2,
-  kDisabled = 3,
-  kListening = 4,
-  kServer = 6,
-  kPassive = 7,
-  kUncalibrated = 8,
-  kClient = 9,
-};
 
 inline constexpr std::uint16_t kUnicastPortNumber = 1;
 

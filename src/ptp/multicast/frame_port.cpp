@@ -1,18 +1,6 @@
 #include "ptp/multicast/frame_port.hpp"
 
-#include <algorithm>
-
 namespace synctree {
-namespace {
-
-/// `MessagePort` distinguishes its peers by endpoint.
-Endpoint make_endpoint(const MacAddress& address) {
-  Endpoint endpoint;
-  std::ranges::copy(address, endpoint.address.begin());
-  return endpoint;
-}
-
-}  // namespace
 
 FramePort::FramePort(std::uint16_t port_number, FrameSink& sink, std::uint64_t random_seed)
     : sink_(sink), port_number_(port_number), message_port_(*this, random_seed) {}
@@ -30,8 +18,8 @@ void FramePort::reconfigure(std::size_t port_index, const EthernetPortConfig& co
 }
 
 bool FramePort::receive_message(IncomingFrame& frame, Message& message) {
-  if (!message_port_.receive_message({make_endpoint(frame.source), Channel::kEvent, frame.payload},
-                                     message)) {
+  if (!message_port_.receive_message(
+          {make_frame_endpoint(frame.source), Channel::kEvent, frame.payload}, message)) {
     return false;
   }
   ++received_counts_.at(static_cast<std::size_t>(message.type));
@@ -40,14 +28,25 @@ bool FramePort::receive_message(IncomingFrame& frame, Message& message) {
 }
 
 void FramePort::send_message(Message message, TimestampToken token) {
+  transmit_message(config_.multicast_address, std::move(message), token);
+}
+
+void FramePort::send_unicast(const Endpoint& destination, Message message, TimestampToken token) {
+  message.is_unicast = true;
+  transmit_message(get_mac_address(destination), std::move(message), token);
+}
+
+void FramePort::transmit_message(const MacAddress& destination, Message message,
+                                 TimestampToken token) {
   if (!has_link_) return;
   ++sent_counts_.at(static_cast<std::size_t>(message.type));
   message.event_format = EventFormat::kThirdParty;
-  message_port_.send_message(make_endpoint(config_.multicast_address), message, token);
+  message_port_.send_message(make_frame_endpoint(destination), message, token);
 }
 
 void FramePort::send_packet(const OutgoingPacket& packet) {
-  sink_.send_frame({port_index_, config_.multicast_address, packet.payload, packet.token});
+  sink_.send_frame(
+      {port_index_, get_mac_address(packet.destination), packet.payload, packet.token});
 }
 
 EthernetPortStatus FramePort::get_status() const {

@@ -20,6 +20,8 @@ class FramePort final : private PacketSink {
   [[nodiscard]] bool receive_message(IncomingFrame& frame, Message& message);
   /// Sends `message`, without padding or extension, to the port's multicast address.
   void send_message(Message message, TimestampToken token = 0);
+  /// Likewise, to the result of `make_frame_endpoint`.
+  void send_unicast(const Endpoint& destination, Message message, TimestampToken token);
   /// Returns the time at which a frame that the NIC stamped at `transmit_time` reached the wire.
   [[nodiscard]] OscillatorTime apply_egress_latency(OscillatorTime transmit_time) const {
     return transmit_time + config_.egress_latency;
@@ -34,6 +36,7 @@ class FramePort final : private PacketSink {
   [[nodiscard]] EthernetPortStatus get_status() const;
 
  private:
+  void transmit_message(const MacAddress& destination, Message message, TimestampToken token);
   void send_packet(const OutgoingPacket& packet) override;
 
   FrameSink& sink_;

@@ -51,8 +51,9 @@ std::uint16_t EthernetPortSet::find_free_port_number() const {
 bool EthernetPortSet::handle_frame(Instant now, IncomingFrame& frame, Message& message) {
   const Entry& entry = entries_.at(frame.port_index);
   if (!entry.port->receive_message(frame, message)) return false;
-  if (entry.server) entry.server->handle_message(now, frame, message);
-  return !entry.server;
+  if (entry.server && !message.is_monitor_request)
+    entry.server->handle_message(now, frame, message);
+  return true;
 }
 
 void EthernetPortSet::handle_timestamp(std::size_t port_index, TimestampToken token,

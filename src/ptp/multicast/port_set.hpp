@@ -20,7 +20,7 @@ class EthernetPortSet {
                    const PortConfig& node_port);
 
   /// Decodes `frame` and applies the ingress latency to it. A serving port then handles the
-  /// message. Returns true if `message` is valid and arrived on a client port.
+  /// message, unless it is a probe. Returns whether `message` is valid.
   [[nodiscard]] bool handle_frame(Instant now, IncomingFrame& frame, Message& message);
   /// Takes the timestamps of serving ports, whose tokens lack `kClientTokenFlag`.
   void handle_timestamp(std::size_t port_index, TimestampToken token, OscillatorTime transmit_time);

@@ -92,16 +92,20 @@ inline void write_grandmaster(ByteWriter& writer, const GrandmasterData& grandma
   writer.write(grandmaster.time_properties.time_source);
 }
 
-/// Reads the Announce body after originTimestamp, and returns its reserved octet.
-inline std::uint8_t read_grandmaster(ByteReader& reader, GrandmasterData& grandmaster) {
-  grandmaster.time_properties.current_utc_offset = reader.read<std::int16_t>();
-  const auto reserved = reader.read<std::uint8_t>();
+inline void read_clock_attributes(ByteReader& reader, GrandmasterData& grandmaster) {
   grandmaster.priority1 = reader.read<std::uint8_t>();
   grandmaster.quality.clock_class = reader.read<std::uint8_t>();
   grandmaster.quality.clock_accuracy = reader.read<std::uint8_t>();
   grandmaster.quality.offset_scaled_log_variance = reader.read<std::uint16_t>();
   grandmaster.priority2 = reader.read<std::uint8_t>();
   grandmaster.identity = reader.read<ClockIdentity>();
+}
+
+/// Reads the Announce body after originTimestamp, and returns its reserved octet.
+inline std::uint8_t read_grandmaster(ByteReader& reader, GrandmasterData& grandmaster) {
+  grandmaster.time_properties.current_utc_offset = reader.read<std::int16_t>();
+  const auto reserved = reader.read<std::uint8_t>();
+  read_clock_attributes(reader, grandmaster);
   grandmaster.steps_removed = reader.read<std::uint16_t>();
   grandmaster.time_properties.time_source = reader.read<std::uint8_t>();
   return reserved;

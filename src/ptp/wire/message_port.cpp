@@ -271,7 +271,7 @@ void MessagePort::transmit_message(const Endpoint& destination, const Message& m
   const std::size_t max_size = buffer.size() - (signer_ ? kMaxAuthenticationOverhead : 0);
   const auto encoded = encode_message(message, std::span(buffer).first(max_size));
   set_sender(encoded, get_identity(), domain_, minor_version_);
-  if (is_multicast_) encoded[layout::kFlagsOffset] &= ~layout::kUnicastFlag;
+  if (is_multicast_ && !message.is_unicast) encoded[layout::kFlagsOffset] &= ~layout::kUnicastFlag;
   ByteWriter writer(buffer);
   writer.reserve_bytes(encoded.size());
   if (get_channel(message.type) == Channel::kEvent) {

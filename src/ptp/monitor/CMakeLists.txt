@@ -1,0 +1,1 @@
+synctree_add_library(monitor synctree_multicast synctree_path)

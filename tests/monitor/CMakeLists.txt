@@ -1,0 +1,1 @@
+synctree_add_test(monitor synctree_monitor)
