@@ -197,6 +197,9 @@ def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
         wait_for_log(server, directory / "serve.log", "Page: ")
         wait_until(is_healthy, "every node is monitored")
         time_command("status", "plan")
+        if arguments.commission_only:
+            time_command("commission", "plan")
+            return results
         time.sleep(arguments.soak_s)
         viewers = Viewers(arguments.radios)
         for thread in viewers.threads:
@@ -225,12 +228,13 @@ def main() -> int:
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--failures", type=int, default=5)
     parser.add_argument("--soak-s", type=int, default=0, help="a wait before the first failure")
+    parser.add_argument("--commission-only", action="store_true", help="skip the page and alerts")
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     results = run_benchmark(parser.parse_args())
     print(json.dumps(results))
-    return 1 if results["wrong_alerts"] else 0
+    return 1 if results.get("wrong_alerts") else 0
 
 
 if __name__ == "__main__":

@@ -66,7 +66,7 @@ def write_configs(
     builder: ConfigBuilder, nodes: Iterable[Node], transaction: Transaction
 ) -> dict[str, tuple[int, bool]]:
     """Returns the new members of `planned_edits`."""
-    state, edits = builder.plan.state, {}
+    state, edits, texts = builder.plan.state, {}, {}
     for node in nodes:
         if node.third_party:
             continue
@@ -80,5 +80,6 @@ def write_configs(
             edit_time_ms = max(time.time_ns() // 10**6, edit_time_ms + 1)
             edits[node.name] = edit_time_ms, is_unexported or edit[1]
             text = builder.format_node_config(node, set_edit_time(config, edit_time_ms))
-        transaction.stage_file(file_name, [text.encode()])
+        texts[file_name] = text
+    transaction.stage_texts(texts)
     return edits

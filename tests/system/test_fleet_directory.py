@@ -50,6 +50,8 @@ def iterate_failed_runs(directory, arguments, system_call, fault):
     [
         ("write", "error=ENOSPC"),
         ("write", "signal=KILL"),
+        ("pwrite64", "error=ENOSPC"),
+        ("pwrite64", "signal=KILL"),
         ("fsync", "signal=KILL"),
         ("/^rename", "signal=KILL"),
     ],
