@@ -199,6 +199,10 @@ def run_benchmark(arguments: argparse.Namespace) -> dict[str, Any]:
         time_command("status", "plan")
         if arguments.commission_only:
             time_command("commission", "plan")
+            results["first_plan_s"] = results["plan_s"]
+            rows.append("new,radio,relay-0 relay-1,tcxo,access,127.15.0.1")
+            (directory / "inventory.csv").write_text("\n".join(rows))
+            time_command("plan", "inventory.csv", classes_option, "--output=plan")
             return results
         time.sleep(arguments.soak_s)
         viewers = Viewers(arguments.radios)
@@ -228,7 +232,11 @@ def main() -> int:
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--failures", type=int, default=5)
     parser.add_argument("--soak-s", type=int, default=0, help="a wait before the first failure")
-    parser.add_argument("--commission-only", action="store_true", help="skip the page and alerts")
+    parser.add_argument(
+        "--commission-only",
+        action="store_true",
+        help="skip the page and the alerts, and plan a new row",
+    )
     parser.add_argument("--output", type=Path, required=True, help="a new directory")
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .budget import MAX_COOLING_KELVIN
 from .commission import commission_fleet, report_pending_nodes
-from .commissioning_state import load_state
+from .commissioning_state import load_state, load_state_options
 from .files import InputError
 from .incidents import IncidentFinder
 from .network_view import NetworkView
@@ -42,21 +42,28 @@ COMMAND_HELP = (
 )
 
 
+def load_and_reconcile_records(plan: Plan) -> list[str]:
+    """`plan.state` has only the new plan's options before the call. Returns the notices."""
+    options, plan.state = plan.state, load_state(plan.directory)
+    migrate_records(plan)
+    plan.state.cooling_kelvin = options.cooling_kelvin
+    plan.state.active_key_id = options.active_key_id
+    record_plan_change(plan)
+    return reconcile_records(plan)
+
+
 def execute_plan(arguments: argparse.Namespace) -> int:
     gc.disable()  # A plan frees little before the process ends.
     plan = create_plan(arguments.inventory, arguments.classes, arguments.output)
     plan.directory.mkdir(parents=True, exist_ok=True)
     with lock_directory(plan.directory):
-        plan.state = load_state(plan.directory)
-        migrate_records(plan)
+        plan.state = load_state_options(plan.directory)
         if arguments.cooling_kelvin is not None:
             plan.state.cooling_kelvin = arguments.cooling_kelvin
-        record_plan_change(plan)
-        notices = reconcile_records(plan)
         plan.requested_key_id, plan.rotates_key = arguments.active_key_id, arguments.rotate_key
         plan.revoked_names = arguments.revoke_keys
-        summary = write_plan(plan)
-    print(*notices, summary.text, sep="\n")
+        summary = write_plan(plan, load_and_reconcile_records)
+    print(summary.text)
     exit_at_once(1 if summary.finding_count else 0)
 
 

@@ -1,8 +1,10 @@
 """commissioning.json: the measurements and options that a later `plan` keeps."""
 
+import contextlib
 import json
 import math
 import os
+import re
 from collections.abc import MutableMapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -17,6 +19,10 @@ from .transaction import Transaction, get_committed_path
 
 STATE_NAME = "commissioning.json"
 STATE_VERSION = 4
+# The start of the file, as `write_file` formats it.
+OPTIONS_PATTERN = re.compile(
+    rb'{\n "version": %d,\n "cooling_kelvin": (\d{1,3}),\n "active_key_id": (\d+),' % STATE_VERSION
+)
 TEXT_PREMISE_KEYS = ("name", "timestamping", "interface")
 # The members that `remove_link` clears.
 LINK_RECORD_NAMES = """calibrations calibrated_round_trips_ns surveyed_round_trips_ns
@@ -159,6 +165,14 @@ def validate_state(state: CommissioningState, tables: list[Table]) -> None:
         parse_address(management_address)
         if not 0 < port < 1 << 16:
             raise ValueError("a port is outside 1 to 65535")
+
+
+def load_state_options(directory: Path) -> CommissioningState:
+    """Returns `cooling_kelvin` and `active_key_id`, if possible without parsing the records."""
+    with contextlib.suppress(FileNotFoundError), open(directory / STATE_NAME, "rb") as file:
+        if match := OPTIONS_PATTERN.match(file.read(256)):
+            return CommissioningState(cooling_kelvin=int(match[1]), active_key_id=int(match[2]))
+    return load_state(directory)
 
 
 def load_state(directory: Path) -> CommissioningState:

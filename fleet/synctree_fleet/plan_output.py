@@ -42,6 +42,9 @@ from .transaction import Transaction
 
 TRACE_NAME_PREFIX = "plan-trace-"
 
+# Completes `plan.state`, and returns the notices for the operator.
+RecordLoader = Callable[[Plan], list[str]]
+
 
 class PlanSummary(NamedTuple):
     text: str
@@ -152,10 +155,15 @@ def run_writers(
 
 
 def write_configs_and_state(
-    builder: ConfigBuilder, process_count: int, transaction: Transaction
-) -> dict[str, tuple[int, bool]]:
-    """Returns `planned_edits`, which the state of a parent process lacks."""
-    plan, nodes = builder.plan, list(builder.plan.inventory.values())
+    plan: Plan, ring: KeyRing | None, load_records: RecordLoader | None, transaction: Transaction
+) -> tuple[dict[str, tuple[int, bool]], list[str]]:
+    """Returns `planned_edits`, which the state of a parent process lacks, and the notices."""
+    notices = load_records(plan) if load_records else []
+    if ring:
+        notices += revoke_link_keys(plan, ring)
+        ring.write_known_keys(transaction)
+    builder, process_count = ConfigBuilder(plan), count_processes(len(plan.inventory))
+    nodes = list(builder.plan.inventory.values())
     if plan.affected_names is not None and len(plan.affected_names) < MIN_NODES_PER_PROCESS:
         process_count = min(process_count, 4)
     share_size, time_ns = -(-len(nodes) // process_count), find_stamp_time_ns(plan)
@@ -168,7 +176,7 @@ def write_configs_and_state(
     for edits in run_writers(writers, transaction, process_count > 1):
         plan.state.planned_edits |= edits
     plan.state.write_file(transaction)
-    return plan.state.planned_edits
+    return plan.state.planned_edits, notices
 
 
 def write_inputs(plan: Plan, document: Table, transaction: Transaction) -> list[str]:
@@ -178,8 +186,9 @@ def write_inputs(plan: Plan, document: Table, transaction: Transaction) -> list[
     return [path for path, _ in iterate_configs(plan.directory, plan.list_daemon_names())]
 
 
-def write_plan(plan: Plan) -> PlanSummary:
-    document, builder = copy_traces(plan), ConfigBuilder(plan)
+def write_plan(plan: Plan, load_records: RecordLoader | None = None) -> PlanSummary:
+    """`load_records` runs in parallel with the analysis, which needs only the state's options."""
+    document = copy_traces(plan)
     if plan.rotates_key and not document["authentication"]:
         raise InputError("--rotate-key requires authentication = true")
     if plan.revoked_names and not (document["authentication"] and plan.classes.uses_derived_keys):
@@ -187,20 +196,18 @@ def write_plan(plan: Plan) -> PlanSummary:
     process_count = count_processes(len(plan.inventory))
     with Transaction(plan.directory) as transaction:
         ring = prepare_key_file(plan, transaction) if document["authentication"] else None
-        notices = revoke_link_keys(plan, ring) if ring else []
-        if ring:
-            ring.write_known_keys(transaction)
-        builder.validate_settings(ring.text if ring else "")
+        ConfigBuilder(plan).validate_settings(ring.text if ring else "")
         writers: list[Callable[[Transaction], Any]] = [
+            functools.partial(write_configs_and_state, plan, ring, load_records),
             functools.partial(write_report, plan, ring),
-            functools.partial(write_configs_and_state, builder, process_count),
             functools.partial(write_inputs, plan, document),
             functools.partial(write_scenario, plan, document),
             functools.partial(write_prometheus_files, plan),
         ]
-        summary, plan.state.planned_edits, obsolete_paths, *_ = run_writers(
+        (edits, notices), summary, obsolete_paths, *_ = run_writers(
             writers, transaction, process_count > 1
         )
+    plan.state.planned_edits = edits
     remove_obsolete_files(plan, document, obsolete_paths)
     write_stamp(plan)
     return summary._replace(text="\n".join([*notices, summary.text]))
