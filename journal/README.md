@@ -74,6 +74,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [Status item version 2](status-item-version-2.md)
 - [One size for event messages, and dithered departures](event-message-size.md)
 - [Authentication and replay protection](authentication.md)
+- [A key for each link](derived-keys.md)
 - [One interface for sources, and the G.8275.1 client port](source-interface.md)
 - [G.8275.1 serving ports, keys for each network, and replacing ptp4l](ethernet-ports.md)
 - [Third-party parents](third-parties.md)
