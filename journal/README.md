@@ -12,6 +12,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [Checks after premises and link-only sessions](checks-after-premises.md)
 - [A declared timescale and the leap table, in place of stored UTC offsets](declared-timescales.md)
 - [SyncE as evidence about the past](synce.md)
+- [A bound between neighbouring radios](relative-bound.md)
 - [Grandmaster holdover, local references and calibration](gnss-loss.md)
 - [Starting without GNSS](start-without-gnss.md)
 - [Where the documents promised less than the requirements](narrowed-promises.md)

@@ -26,6 +26,10 @@ extern "C" {
 #define SYNCTREE_FLAG_SURVEYED 0x10u
 /** Locked to a grandmaster that has lost its reference, and is within its healthy_holdover_ns. */
 #define SYNCTREE_FLAG_HEALTHY_HOLDOVER 0x20u
+/** Only of a neighbor: the bound follows from relays above both radios, not from true time. */
+#define SYNCTREE_FLAG_COMMON_RELAY 0x40u
+
+#define SYNCTREE_MAX_NEIGHBORS 32
 
 typedef enum synctree_state {
   SYNCTREE_FREE_RUNNING = 0, /**< No bounded time yet in this epoch. The time is arbitrary. */
@@ -115,7 +119,30 @@ typedef struct synctree_status {
   int has_changed; /**< 1 for the first status, and if another member differs from the last one. */
 } synctree_status;
 
+/** Only the last two have a bound. */
+typedef enum synctree_neighbor_condition {
+  SYNCTREE_NEIGHBOR_NO_MESSAGE = 0,   /**< Nothing has arrived since the daemon started. */
+  SYNCTREE_NEIGHBOR_WITHOUT_TIME = 1, /**< The neighbor is free-running. */
+  SYNCTREE_NEIGHBOR_NO_RELATION = 2,  /**< This radio is free-running, or its oscillator jumped. */
+  SYNCTREE_NEIGHBOR_COMMITTED = 3,
+  SYNCTREE_NEIGHBOR_EXPIRED = 4 /**< No recent message. The bound grows by about 200 us a second. */
+} synctree_neighbor_condition;
+
+/** A neighboring radio's clock against this one's, at one instant within the call. */
+typedef struct synctree_neighbor {
+  char name[64];         /**< As configured. */
+  uint64_t identity;     /**< clockIdentity; 0 before the first message. */
+  int64_t bound_ns;      /**< The clocks differ by at most this, or SYNCTREE_UNBOUNDED. */
+  int64_t min_offset_ns; /**< The neighbor's time minus this radio's is at least this, */
+  int64_t max_offset_ns; /**< and at most this. Both also hold for steered PHCs. */
+  uint32_t epoch;        /**< The neighbor's. The bound does not apply to a later one. */
+  synctree_neighbor_condition condition;
+  uint32_t flags; /**< SYNCTREE_FLAG_PROVEN, _SURVEYED and _COMMON_RELAY. */
+  uint32_t reserved;
+} synctree_neighbor;
+
 typedef struct synctree_reader synctree_reader;
+typedef struct synctree_neighbor_reader synctree_neighbor_reader;
 typedef struct synctree_monitor synctree_monitor;
 
 /**
@@ -203,6 +230,26 @@ SYNCTREE_API synctree_result synctree_read_monitor(synctree_monitor* monitor,
 
 /** Frees `monitor`, which may be NULL. */
 SYNCTREE_API void synctree_close_monitor(synctree_monitor* monitor);
+
+/** As synctree_open, for the bounds to a radio's neighbors. It keeps one descriptor open. */
+SYNCTREE_API synctree_result synctree_open_neighbors(const char* page_path,
+                                                     synctree_neighbor_reader** reader);
+
+/**
+ * Sets `*count` to the number of configured neighbors, and fills up to `capacity` elements of
+ * `neighbors`, in the order of the configuration. It needs no running daemon, and fails as
+ * synctree_read does.
+ */
+SYNCTREE_API synctree_result synctree_read_neighbors(const synctree_neighbor_reader* reader,
+                                                     synctree_neighbor* neighbors,
+                                                     uint32_t capacity, uint32_t* count);
+
+/** Frees `reader`, which may be NULL. */
+SYNCTREE_API void synctree_close_neighbors(synctree_neighbor_reader* reader);
+
+/** Returns a static snake_case name, such as "committed". */
+SYNCTREE_API const char* synctree_get_neighbor_condition_name(
+    synctree_neighbor_condition condition);
 
 /** Returns a static description of `result`. */
 SYNCTREE_API const char* synctree_describe_result(synctree_result result);

@@ -211,6 +211,9 @@ struct Metrics {
   std::optional<Extremum> all_stably_locked_s;
   std::optional<Extremum> all_transmitting_s;
   std::optional<Extremum> max_bound_ns;
+  std::optional<Extremum> max_relative_bound_ns;
+  std::optional<Extremum> max_relative_error_ns;
+  std::optional<double> relative_bound_p99_ns;
   std::optional<Extremum> min_rate_share;
   std::optional<Extremum> max_radio_rate_share;
   std::optional<Extremum> max_relay_rate_share;

@@ -129,6 +129,7 @@ class Checker::Implementation {
     const std::vector<Recovery> recoveries = check_nodes(history, result);
     result.metrics = compute_metrics(history, monitors_, recoveries);
     result.metrics.max_any_node_error_ns = max_error_ns;
+    check_neighbor_pairs(history, monitors_, result);
     result.depths = summarize_depths(scenario_, monitors_);
     result.events = summarize_events(history, recoveries);
     attribute_outages(history, result);
@@ -215,6 +216,12 @@ Checker::~Checker() = default;
 
 void Checker::observe_sample(NodeIndex node, const ClockObservation& sample) {
   implementation_->observe_sample(node, sample);
+}
+
+void Checker::observe_neighbors(NodeIndex node, const ClockObservation& sample,
+                                const PageSample& page_sample,
+                                std::span<const NeighborRecord> records) {
+  implementation_->get_monitor(node).neighbors.observe_read(sample, page_sample, records);
 }
 
 void Checker::observe_record(NodeIndex node, const ClockRecord& record, bool follows_previous,

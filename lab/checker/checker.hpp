@@ -14,6 +14,11 @@
 #include "lab/checker/check_result.hpp"
 #include "lab/checker/observations.hpp"
 
+namespace synctree {
+struct NeighborRecord;
+struct PageSample;
+}  // namespace synctree
+
 namespace synctree::lab {
 
 struct CheckerOptions {
@@ -45,6 +50,11 @@ class Checker {
 
   /// Call at 16 Hz or more for every node, crashed and paused ones too, in time order.
   void observe_sample(NodeIndex node, const ClockObservation& sample);
+
+  /// Call for a radio with neighbours, with each sample that has a reading. That stems from
+  /// `page_sample`, and `records` are those of the same page.
+  void observe_neighbors(NodeIndex node, const ClockObservation& sample,
+                         const PageSample& page_sample, std::span<const NeighborRecord> records);
 
   /// Reports each committed record, in order, and before the first sample whose read uses it.
   /// The checker evaluates both sides of the update when a sample passes its activation time.

@@ -5,6 +5,7 @@
 #include "lab/checker/error_monitor.hpp"
 #include "lab/checker/exchange_monitor.hpp"
 #include "lab/checker/failover_monitor.hpp"
+#include "lab/checker/neighbor_monitor.hpp"
 #include "lab/checker/site_monitor.hpp"
 #include "lab/checker/startup_metrics.hpp"
 
@@ -19,13 +20,14 @@ struct alignas(64) NodeMonitor {
         clock(scenario, node),
         exchanges(scenario, node),
         errors(node),
-        failovers(scenario, node) {}
+        failovers(scenario, node),
+        neighbors(scenario, node) {}
 
   /// Here and in each monitor, this lists every member that `Checker::finish_checks` reads. The
   /// other members do not reach the first host of a run on several hosts.
   void transfer_members(auto& archive) {
     archive.transfer_values(active_exchange_count, sent_packet_count, transmissions, clock,
-                            exchanges, errors, failovers, site);
+                            exchanges, errors, failovers, site, neighbors);
   }
 
   NodeIndex node;
@@ -40,6 +42,7 @@ struct alignas(64) NodeMonitor {
   ErrorMonitor errors;
   FailoverMonitor failovers;
   SiteMonitor site;
+  NeighborMonitor neighbors;
 };
 
 }  // namespace synctree::lab

@@ -23,12 +23,14 @@ enum class Promise : std::uint8_t {
   kRecovery,
   kFrequency,
   kAnnouncedClass,
+  kRelativeBound,
 };
 
 /// The keys in report.json, in the order of `Promise`.
 inline constexpr std::array kPromiseNames{
-    "monotonic",    "slew",   "bound",         "accuracy", "loop",      "traceability",
-    "availability", "relock", "early_service", "recovery", "frequency", "announced_class"};
+    "monotonic",     "slew",   "bound",         "accuracy", "loop",      "traceability",
+    "availability",  "relock", "early_service", "recovery", "frequency", "announced_class",
+    "relative_bound"};
 inline constexpr std::size_t kPromiseCount = kPromiseNames.size();
 
 [[nodiscard]] constexpr std::size_t to_index(Promise promise) {

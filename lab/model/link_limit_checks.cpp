@@ -194,6 +194,7 @@ class LinkChecker {
 void check_link_limits(const Scenario& scenario, LimitLog& log) {
   SurveyCache cache;
   for (LinkIndex link = 0; link < scenario.links.size(); ++link) {
+    if (scenario.links[link].joins_neighbors) continue;
     LinkChecker(scenario, link, compute_path_limits(scenario, link),
                 get_delay_asymmetry_ns(scenario, link, scenario.links[link].server), log)
         .check_limits(cache);

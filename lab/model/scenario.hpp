@@ -184,6 +184,7 @@ struct ScenarioNode {
   std::optional<ClassIndex> frequency_reference;  ///< An oscillator class.
   bool is_vendor_radio = false;          ///< A standard G.8275.1 client of its only parent.
   std::vector<NodeIndex> vendor_radios;  ///< Ascending. The node has a G.8275.1 port for each.
+  std::vector<NodeIndex> neighbors;      ///< In the order of the radio's configuration.
 
   [[nodiscard]] bool is_synctree_radio() const { return role == Role::kRadio && !is_vendor_radio; }
   [[nodiscard]] bool has_ethernet_ports() const {
@@ -199,7 +200,8 @@ struct ScenarioLink {
   NodeIndex client = 0;
   NodeIndex server = 0;
   ClassIndex link_class = 0;
-  bool mutual = false;  ///< `server` also lists `client` as a parent.
+  bool mutual = false;           ///< `server` also lists `client` as a parent.
+  bool joins_neighbors = false;  ///< Both ends are radios, and exchange only general messages.
 
   [[nodiscard]] NodeIndex get_peer(NodeIndex node) const {
     return node == client ? server : client;

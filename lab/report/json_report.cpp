@@ -102,6 +102,11 @@ void add_metrics(const Scenario& scenario, const Metrics& metrics, Json& report)
   report["bound_p50_ns"] = to_number(metrics.bound_p50_ns);
   report["bound_p99_ns"] = to_number(metrics.bound_p99_ns);
   add_extremum("max_bound_ns", metrics.max_bound_ns);
+  report["neighbor_pair_count"] =
+      std::ranges::count_if(scenario.links, &ScenarioLink::joins_neighbors);
+  report["relative_bound_p99_ns"] = to_number(metrics.relative_bound_p99_ns);
+  add_extremum("max_relative_bound_ns", metrics.max_relative_bound_ns);
+  add_extremum("max_relative_error_ns", metrics.max_relative_error_ns);
   add_extremum("max_frequency_error_ppb", metrics.max_frequency_error_ppb);
   add_extremum("max_relock_s", metrics.max_relock_s);
   add_extremum("max_restart_lock_s", metrics.max_restart_lock_s);

@@ -43,7 +43,13 @@ std::string format_metrics(const Scenario& scenario, const Metrics& metrics) {
       {"max_parent_changes", format_extremum(scenario, metrics.max_parent_changes, 0)}};
   std::string text;
   for (const auto& [key, value] : rows) text += fmt::format("  {:<24} {}\n", key, value);
-  return text;
+  if (!metrics.max_relative_bound_ns) return text;
+  return text + fmt::format(
+                    "  relative_bound_p99_ns    {}\n  max_relative_bound_ns    {}\n  "
+                    "max_relative_error_ns    {}\n",
+                    format_value(metrics.relative_bound_p99_ns, 0),
+                    format_extremum(scenario, metrics.max_relative_bound_ns, 0),
+                    format_extremum(scenario, metrics.max_relative_error_ns, 0));
 }
 
 std::string format_vendor_metrics(const Scenario& scenario, const VendorTotals& vendor) {

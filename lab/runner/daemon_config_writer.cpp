@@ -150,6 +150,14 @@ std::string format_daemon_config(const Scenario& scenario, NodeIndex node,
     if (const double rate_hz = config.server.max_exchange_rate_hz; std::isfinite(rate_hz))
       document["server"].as_table()->insert("max_exchange_rate_hz", rate_hz);
   }
+  toml::array neighbors;
+  for (const NeighborConfig& neighbor : config.neighbors) {
+    const NodeIndex peer = AddressPlan{}.to_node_index(neighbor.endpoint.address);
+    neighbors.push_back(
+        toml::table{{"name", neighbor.name},
+                    {"address", format_address(addresses.make_endpoint(peer).address)}});
+  }
+  if (!neighbors.empty()) document.insert("neighbor", std::move(neighbors));
   toml::array ports;
   for (const EthernetPortConfig& port : config.ethernet_ports) {
     ports.push_back(

@@ -1,8 +1,11 @@
 #include "lab/runner/page_observer.hpp"
 
+#include <fcntl.h>
+
 #include "lab/model/host_clock.hpp"
 #include "lab/model/timeline.hpp"
 #include "lab/shared_state/true_time.hpp"
+#include "neighbor/neighbor_section.hpp"
 
 namespace synctree::lab {
 
@@ -30,7 +33,9 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
     sample.time = read_true_time(context_.state);
     return sample.oscillator_time = oscillator_.read_time(sample.time);
   };
-  ClockSample page_sample;
+  const auto neighbors = page_file_.is_open() ? std::make_unique<NeighborSection>() : nullptr;
+  if (neighbors) std::ignore = neighbors->read_file(page_file_.get());
+  PageSample page_sample;
   ReadStatus status = ReadStatus::kRetired;
   const bool is_steered = page_ && page_->oscillator.kind == OscillatorKind::kSteeredPhc;
   PhcSample phc;
@@ -60,11 +65,13 @@ ScenarioTime PageObserver::sample_page(SamplingStatistics& statistics) {
     sample.reading = page_sample.compute_reading();
     if (is_steered) {
       // The checker judges the physical clock, with the state and bound that a reader gets.
-      sample.reading = phc.compute_reading(page_sample.record);
+      sample.reading = page_sample.phc.emplace(phc).compute_reading(page_sample.record);
       sample.reading->time = ReferenceTime{phc.time.time_since_epoch()};
     }
-    page_sample.record.widen_reading(check_oscillator(sample.time, page_sample).max_jump_ns,
-                                     *sample.reading);
+    page_sample.jump_error_ns = check_oscillator(sample.time, page_sample).max_jump_ns;
+    page_sample.record.widen_reading(page_sample.jump_error_ns, *sample.reading);
+    if (neighbors)
+      context_.checker.observe_neighbors(node_, sample, page_sample, neighbors->get_records());
   }
   report_sample(sample, statistics);
   return sample.time;
@@ -139,6 +146,8 @@ void PageObserver::map_page() {
   PageMapping page = map_clock_page(page_path_.c_str());
   if (!page && errno != ENOENT) check_system_call(-1, "cannot map " + page_path_);
   page_ = std::move(page);
+  if (page_ && !context_.scenario.nodes[node_].neighbors.empty())
+    page_file_ = FileDescriptor(open(page_path_.c_str(), O_RDONLY | O_CLOEXEC));
   // A daemon that restores a deleted page continues its records in the new file.
   const auto record = page_ && reported_generation_ > 0
                           ? page_->records.read_record(reported_generation_)

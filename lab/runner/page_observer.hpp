@@ -8,6 +8,7 @@
 #include "clock/page/page_mapping.hpp"
 #include "lab/runner/parent_numbering.hpp"
 #include "lab/runner/run_context.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree::lab {
 
@@ -81,6 +82,7 @@ class PageObserver {
   const WireCounters& counters_ = context_.state.get_wire_counters(node_);
   std::uint64_t last_sent_count_ = 0;  ///< At the last sample.
   PageMapping page_;
+  FileDescriptor page_file_;  ///< Open only for a radio with neighbours.
   OffsetForecast forecast_;   ///< Of the page, before the last sample.
   double clearable_ppb_ = 0;  ///< Of the last sample.
   std::uint64_t reported_generation_ = 0;

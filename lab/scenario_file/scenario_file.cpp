@@ -1,5 +1,6 @@
 #include "lab/scenario_file/scenario_file.hpp"
 
+#include "lab/model/neighbor_pairs.hpp"
 #include "lab/scenario_file/sections.hpp"
 
 namespace synctree::lab {
@@ -126,6 +127,8 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   }
   read_nodes(root, scenario);
   read_events(root, scenario);
+  draw_neighbor_pairs(root.get_integer<std::uint32_t>("neighbor_pairs", 0, {0, 100'000}),
+                      root.get_integer<std::uint32_t>("neighbor_max_links", 8, {2, 32}), scenario);
   document.reject_unknown_keys();
   return scenario;
 }

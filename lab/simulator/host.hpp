@@ -46,6 +46,9 @@ class Host final : public NodeOutput {
     return page_.select_first_time(activation_time, estimate);
   }
   void store_checkpoint(const CheckpointRecord& record) override { page_.store_checkpoint(record); }
+  void publish_neighbors(std::span<const NeighborRecord> records) override {
+    page_.publish_neighbors(records);
+  }
   void report_event(const NodeEvent& event) override;
 
  private:

@@ -15,7 +15,9 @@ constexpr Duration kSamplePeriod = Duration{1s} / 16;
 }  // namespace
 
 PageContents::PageContents(const PageContents& other)
-    : monitor(other.monitor), reported_generation(other.records.get_generation()) {
+    : monitor(other.monitor),
+      reported_generation(other.records.get_generation()),
+      neighbors(other.neighbors) {
   // As a copy of the file does, this copies the atomic members as bytes.
   std::memcpy(static_cast<void*>(&reset_detector), &other.reset_detector, sizeof reset_detector);
   std::memcpy(static_cast<void*>(&records), &other.records, sizeof records);
@@ -25,6 +27,7 @@ SimulatedPage::SimulatedPage(const SimulationContext& context, NodeIndex node)
     : checker_(context.checker),
       node_(node),
       thresholds_(select_jump_thresholds(context.scenario.nodes[node].role, false)),
+      has_neighbors_(!context.scenario.nodes[node].neighbors.empty()),
       random_(context.scenario.derive_node_seed(node, "sample")) {
   for (const ScenarioEvent& event : context.scenario.list_events(context.scenario.nodes[node])) {
     if (event.action == EventAction::kLinkFlap && event.span.start > 0s)
@@ -136,6 +139,7 @@ void SimulatedPage::take_sample(ScenarioTime time, Oscillator& oscillator) {
     } else {
       report_records(sample->generation);
       observation.reading = sample->compute_reading();
+      if (has_neighbors_) checker_.observe_neighbors(node_, observation, *sample, page.neighbors);
     }
   }
   is_rejecting_reads_ = observation.rejected_reading.has_value();

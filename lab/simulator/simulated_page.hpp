@@ -12,6 +12,7 @@
 #include "lab/model/oscillator.hpp"
 #include "lab/model/random_stream.hpp"
 #include "lab/simulator/simulation_context.hpp"
+#include "neighbor/neighbor_record.hpp"
 #include "node/checkpoint_record.hpp"
 
 namespace synctree::lab {
@@ -32,6 +33,7 @@ struct PageContents {
   std::uint64_t reported_generation = 0;  ///< The newest one that the checker was given.
   /// The newest records, which wait for a read to show that no reset has hidden them.
   std::vector<ClockRecord> unreported_records;
+  std::vector<NeighborRecord> neighbors;
 
   [[nodiscard]] const ClockRecord& get_newest_record() const { return records.get_newest_record(); }
 };
@@ -64,6 +66,9 @@ class SimulatedPage {
                                                 ReferenceTime estimate) const {
     return page_.value().monitor.select_first_time(activation_time, estimate);
   }
+  void publish_neighbors(std::span<const NeighborRecord> records) {
+    if (page_) page_->neighbors.assign(records.begin(), records.end());
+  }
   /// As `PageWriter::check_oscillator`. The oscillator reads `now` at `time`.
   [[nodiscard]] OscillatorCheck check_oscillator(ScenarioTime time, OscillatorTime now);
   /// Passes the checker every read that is due before `end_time`.
@@ -91,6 +96,7 @@ class SimulatedPage {
   std::uint32_t replacement_count_ = 0;
   double unreported_jump_ns_ = 0;
   bool is_rejecting_reads_ = false;
+  bool has_neighbors_;
   RandomStream random_;
   ScenarioTime period_end_{};
   ScenarioTime sample_time_{};

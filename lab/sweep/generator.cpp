@@ -148,6 +148,11 @@ void draw_sites(std::uint64_t seed, const GeneratorOptions& options, Schedule& s
     add_sites(random, schedule);
 }
 
+void draw_neighbors(std::uint64_t seed, Schedule& schedule) {
+  if (RandomChoices(derive_seed(seed, "neighbors")).draw_bernoulli(0.5))
+    schedule.settings += "neighbor_pairs = 3\n";
+}
+
 void draw_frequency_references(std::uint64_t seed, Schedule& schedule) {
   RandomChoices random(derive_seed(seed, 8264));
   if (!random.draw_bernoulli(0.15)) return;
@@ -198,6 +203,7 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
       return event.action == EventAction::kFrequencyReferenceLoss &&
              (!event.duration_s || event.get_last_edge_s() > end_s);
     });
+    draw_neighbors(derive_seed(seed, index), schedule);
     result.text = format_schedule(schedule);
     return result;
   }
@@ -238,6 +244,7 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
     }
   }
   draw_sites(derive_seed(seed, index), options, schedule);
+  if (!options.uses_basic_keys) draw_neighbors(derive_seed(seed, index), schedule);
   result.text += format_schedule(schedule);
   return result;
 }

@@ -91,6 +91,11 @@ SteeringResult PhcSteering::update(const ClockRecord& published) {
       adjustment_ppb = compute_adjustment_ppb(target, sample);
     }
   }
+  requested_adjustment_ppb_ = adjustment_ppb;
+  if (!published.has_locked) commitments_.clear();
+  if (!commitments_.is_empty())
+    adjustment_ppb =
+        commitments_.restrict_rate_ppb(read_sample().compute_raw_time(), adjustment_ppb);
   SteeringResult result = apply_adjustment(published, adjustment_ppb, step);
   if (std::abs(target.rate_ppb) > max_adjustment_ppb_) {
     result.error = std::make_error_code(std::errc::result_out_of_range);
@@ -100,6 +105,31 @@ SteeringResult PhcSteering::update(const ClockRecord& published) {
 
 void PhcSteering::hold_frequency(const ClockRecord& published) {
   apply_adjustment(published, published.rate_ppb, {});
+}
+
+void PhcSteering::commit_output(ClockCommitment& commitment) {
+  const PhcSegment segment = log_.get_newest_segment();
+  const Duration elapsed = commitment.time - segment.raw_start;
+  const double offset_ns = to_nanoseconds((segment.start + elapsed).time_since_epoch() -
+                                          commitment.clock_time.time_since_epoch()) +
+                           segment.adjustment_ppb * to_seconds(elapsed);
+  const double error_ns =
+      ClockRecord::kRoundingMarginNs + segment.get_clearable_ppb() * std::abs(to_seconds(elapsed));
+  commitment.offset_ns =
+      commitment.offset_ns.compute_hull(Interval{}.widen(error_ns).shift(offset_ns));
+  const double present_ppb = segment.adjustment_ppb;
+  for (const double rate_ppb : {present_ppb, requested_adjustment_ppb_.value_or(present_ppb),
+                                lifetime_ == AdjustmentLifetime::kClearable ? 0 : present_ppb})
+    commitment.rates_ppb = commitment.rates_ppb.compute_hull({rate_ppb, rate_ppb});
+  commitments_.add_commitment(commitment);
+}
+
+void PhcSteering::resume_commitments(const ClockRecord& published) {
+  if (!published.has_locked) return;
+  ClockCommitment commitment = infer_commitment(published);
+  const double present_ppb = log_.get_newest_segment().adjustment_ppb;
+  commitment.rates_ppb = commitment.rates_ppb.compute_hull({present_ppb, present_ppb});
+  commitments_.add_commitment(commitment);
 }
 
 PhcSample PhcSteering::read_sample() const {

@@ -7,6 +7,7 @@
 
 #include "clock/adjustment_history.hpp"
 #include "clock/adjustment_log.hpp"
+#include "clock/clock_commitment.hpp"
 
 namespace synctree {
 
@@ -66,6 +67,10 @@ class PhcSteering {
   void invalidate_adjustment() { is_adjustment_uncertain_ = true; }
   /// Ends any slew, which the PHC would otherwise continue after the process exits.
   void hold_frequency(const ClockRecord& published);
+  /// As `ClockPublisher::commit_output`.
+  void commit_output(ClockCommitment& commitment);
+  /// Keeps to any commitment of the process that wrote `published`. Call it before `update`.
+  void resume_commitments(const ClockRecord& published);
 
  private:
   [[nodiscard]] PhcSample read_sample() const;
@@ -90,6 +95,8 @@ class PhcSteering {
   double uncovered_error_ns_ = 0;  ///< Of a clearing in the interval before the last update.
   bool was_coarse_ = false;
   int settling_update_count_ = 0;  ///< Updates left until timestamps are used again.
+  std::optional<double> requested_adjustment_ppb_;  ///< At the last update.
+  CommitmentList commitments_;
 };
 
 }  // namespace synctree

@@ -89,6 +89,15 @@ bool can_transmit(const ClockReading& reading) {
          reading.frequency_bound_ppb <= kMaxTransmitFrequencyPpb;
 }
 
+// Both the present rate and each such one are within the limit of the true rate.
+Interval compute_transmit_rates_ppb(const ClockRecord& record, Duration duration) {
+  const double limit_ppb =
+      kMaxTransmitFrequencyPpb * std::max(1.0, record.phase_budget_ns / kNominalBudgetNs);
+  const Interval true_rate_ppb =
+      Interval{}.widen(limit_ppb).shift(record.rate_ppb).clamp(record.slow_rate_ppb);
+  return true_rate_ppb.widen(limit_ppb + record.max_drift_ppb_per_s * to_seconds(duration));
+}
+
 double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns) {
   const Interval error_ppb =
       record.slow_rate_ppb.shift(-record.rate_ppb).widen(record.max_wander_ppb);

@@ -18,6 +18,9 @@ inline constexpr double kMaxSlewDurationS = 16;
 /// Returns whether `reading` lets a TDD radio transmit: within 1.5 us and 100 ppb.
 [[nodiscard]] bool can_transmit(const ClockReading& reading);
 
+/// Returns the rates with which a radio that transmits under `record` can do so for `duration`.
+[[nodiscard]] Interval compute_transmit_rates_ppb(const ClockRecord& record, Duration duration);
+
 /// Returns the fastest slew, in the direction of `offset_ns`, that lets a radio keep transmitting.
 [[nodiscard]] double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns);
 

@@ -19,6 +19,7 @@
 #include "daemon/recall_request.hpp"
 #include "daemon/service_manager.hpp"
 #include "linux/posix_clock.hpp"
+#include "neighbor/neighbor_json.hpp"
 
 namespace synctree {
 namespace {
@@ -253,6 +254,7 @@ Json Daemon::get_status() {
   status["system_clock"] = encode_system_clocks(measure_system_clock(runtime_));
   status["ethernet_ports"] = encode_ethernet_ports(node_status.ethernet_ports);
   status["monitor"] = client_reporter_.encode_summary();
+  status["neighbors"] = encode_neighbors(runtime_.get_page_writer(), runtime_.get_clock_id());
   status["limits"] = encode_limits(config_);
   status["config"] = encode_config_digest(config_.digest);
   status["alarms"] = alarms_.get_messages();
@@ -307,6 +309,10 @@ void Daemon::monitor_parent_interfaces() {
   for (const ParentConfig& parent : config_.node.parents) {
     if (!parent.ethernet && !parent.interface_name.empty())
       parent_interface_monitors_.emplace_back(loop_, runtime_, parent.interface_name);
+  }
+  for (const NeighborConfig& neighbor : config_.node.neighbors) {
+    if (!neighbor.interface_name.empty())
+      parent_interface_monitors_.emplace_back(loop_, runtime_, neighbor.interface_name);
   }
 }
 

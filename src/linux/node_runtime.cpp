@@ -12,6 +12,7 @@
 #include "linux/server_worker.hpp"
 #include "linux/udp/steering_program.hpp"
 #include "linux/udp/transport.hpp"
+#include "neighbor/neighbor_record.hpp"
 #include "node/reset_recovery.hpp"
 #include "store/checkpoint_codec.hpp"
 #include "store/released_checkpoint.hpp"
@@ -87,6 +88,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
           std::make_unique<ServerWorker>(runtime_config, make_worker_config(node_config, index),
                                          index, draw_random_seed(), *snapshots_, fast_path));
     }
+    if (node_config.neighbors.empty()) publish_neighbors({});
     update_steering_program(node_config);
     if (runtime_config.steer_phc) {
       start_phc_output(loop, make_worker_config(node_config, 0));
@@ -226,6 +228,12 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void report_event(const NodeEvent& event) override {
     if (event_callback_) event_callback_(event);
   }
+  void commit_output(ClockCommitment& commitment) override {
+    if (phc_output_) phc_output_->commit_output(commitment);
+  }
+  void publish_neighbors(std::span<const NeighborRecord> records) override {
+    page_writer_.store_neighbors(std::as_bytes(records));
+  }
   void share_snapshot(const ServiceSnapshot& snapshot) override {
     if (snapshots_) snapshots_->store_snapshot(snapshot);
   }
@@ -247,6 +255,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void handle_load(const ServerLoad& load) override {
     node_.set_server_load(load);
     for (const auto& worker : workers_) node_.record_client_need(worker->get_high_need_time());
+    for (const auto& worker : workers_) node_.record_anchor_demand(worker->get_anchor_demand());
   }
   [[nodiscard]] MonotonicTime get_next_timeout() const override { return node_.get_next_timeout(); }
   [[nodiscard]] MonotonicTime get_next_schedule_time() const override {
@@ -266,6 +275,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
         PhcOutput::Settings{oscillator_, runtime_config_.list_interface_names(), config.oscillator,
                             phc_limits_},
         report_result, warning_callback_);
+    if (config.role == Role::kRadio) phc_output_->resume_commitments();
     const AdjustmentLog& log = page_writer_.get_page().adjustments;
     oscillator_.set_adjustment_log(log);
     for (const auto& worker : workers_) worker->set_adjustment_log(log);
@@ -386,6 +396,10 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
       if (worker_count_ > 1) config.server.steered_addresses.insert(parent.endpoint.address);
       if (parent.interface_name.empty()) continue;
       parent.endpoint.interface_index = resolve_parent_interface(parent.interface_name);
+    }
+    for (NeighborConfig& neighbor : config.neighbors) {
+      if (!neighbor.interface_name.empty())
+        neighbor.endpoint.interface_index = resolve_parent_interface(neighbor.interface_name);
     }
     config.declared_wander_ppb = config.oscillator.max_wander_ppb;
     config.declared_timestamp_error_ns = config.max_timestamp_error_ns;

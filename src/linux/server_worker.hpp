@@ -49,6 +49,9 @@ class ServerWorker final : private TransportHandler {
   void check_thread();
 
   [[nodiscard]] MonotonicTime get_high_need_time() const { return server_.get_high_need_time(); }
+  [[nodiscard]] MonotonicTime get_anchor_demand() {
+    return server_.get_anchors().get_demand_expiry();
+  }
   void accumulate_counters(NodeStatus& status) const;
   void accumulate_counters(RuntimeCounters& counters) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;

@@ -1,1 +1,1 @@
-synctree_add_library(node synctree_monitor synctree_source)
+synctree_add_library(node synctree_monitor synctree_neighbor synctree_source)

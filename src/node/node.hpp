@@ -16,6 +16,8 @@
 
 namespace synctree {
 
+struct NeighborRecord;
+
 /// Receives a node's actions. No method may call back into the node.
 class NodeOutput : public PacketSink, public FrameSink, public ClockPublisher {
  public:
@@ -29,6 +31,8 @@ class NodeOutput : public PacketSink, public FrameSink, public ClockPublisher {
   }
   /// Reports each new snapshot, for servers on other threads.
   virtual void share_snapshot(const ServiceSnapshot& /*snapshot*/) {}
+  /// Replaces the records that readers of the clock page get for `NodeConfig::neighbors`.
+  virtual void publish_neighbors(std::span<const NeighborRecord> /*records*/) {}
 };
 
 struct NodeStartup {
@@ -83,6 +87,8 @@ class Node {
   void set_worker_objections(ClientObjections objections);
   /// Takes `Server::get_high_need_time` of a server that runs on another thread.
   void record_client_need(MonotonicTime time);
+  /// The same for `AnchorResponder::get_demand_expiry`.
+  void record_anchor_demand(MonotonicTime expiry);
   /// Accepts the time of the most preferred suspect that answers. Returns false if there is none.
   bool adopt_suspect(Instant now);
   /// Discards the knowledge of time and starts a new, free-running page epoch.

@@ -100,6 +100,8 @@ Node::Implementation::Implementation(NodeConfig config, const NodeStartup& start
         leap_second_tracker_.update_properties(record.time_properties, record.base_time);
     reference_.restore_time(restored, config_);
   }
+  if (config_.role == Role::kRadio) clock_.resume_commitments();
+  configure_neighbors();
   if (parents_) return;
   grandmaster_record_ = GrandmasterRecord(combiner, has_checkpoint ? record.epoch : 0);
   declare_reference_limits(startup.now.monotonic);

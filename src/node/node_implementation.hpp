@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/leap_second.hpp"
+#include "neighbor/neighbor_service.hpp"
 #include "node/grandmaster_record.hpp"
 #include "node/node.hpp"
 #include "node/node_monitor.hpp"
@@ -25,6 +26,9 @@ class Node::Implementation {
   /// Creates the monitor if necessary.
   NodeMonitor& get_monitor();
   [[nodiscard]] NodeStatus get_status(Instant now) const;
+  void configure_neighbors();
+  /// Needs `neighbors_` or `server_`.
+  void update_neighbors(Instant now);
 
   [[nodiscard]] bool has_server() const {
     return server_ || (ethernet_ && ethernet_->has_server());
@@ -81,6 +85,7 @@ class Node::Implementation {
   bool is_steady_ = false;
   std::unique_ptr<Server> server_;
   std::unique_ptr<EthernetPortSet> ethernet_;  ///< Null until the node has such a port.
+  std::unique_ptr<NeighborService> neighbors_;
   TimeState state_;
   LeapSecondTracker leap_second_tracker_;
   EditLog edits_;

@@ -1,5 +1,5 @@
 # The page sources are compiled again without exceptions, so that C programs need no C++ runtime.
-add_library(synctree SHARED boot_check.cpp conversion.cpp monitor.cpp reader.cpp
+add_library(synctree SHARED boot_check.cpp conversion.cpp monitor.cpp neighbors.cpp reader.cpp
   ../clock/page/mirror_mapping.cpp ../clock/page/oscillator_check.cpp ../clock/page/page_mapping.cpp
   ../clock/page/page_reader.cpp ../clock/page/system_clock.cpp ../clock/page/truncation_guard.cpp)
 add_library(synctree::synctree ALIAS synctree)

@@ -66,6 +66,7 @@ class ParentFollower {
   /// The objections of this node's clients count for the next `decide_state`.
   void add_objections(MonotonicTime now, const ClientObjections& objections);
   void record_client_need(MonotonicTime time) { scheduler_.record_client_need(time); }
+  void set_needs_standbys(bool needs_standbys) { scheduler_.set_needs_standbys(needs_standbys); }
   /// `record` is the newest committed record of the clock page.
   [[nodiscard]] TimeState decide_state(Instant now, const ClockRecord& record, bool has_locked);
   /// Returns whether a source has missed a reply or reported a fault since `decide_state`.
@@ -84,6 +85,7 @@ class ParentFollower {
   [[nodiscard]] MonotonicTime get_replacement_time() const {
     return scheduler_.get_replacement_time();
   }
+  [[nodiscard]] const CandidateList& get_candidates() const { return candidates_; }
   /// Null without `has_local_reference`.
   [[nodiscard]] LocalReference* get_reference() { return reference_.get(); }
   [[nodiscard]] double get_max_rate_hz() const { return scheduler_.get_max_rate_hz(); }

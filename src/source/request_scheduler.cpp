@@ -69,6 +69,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
   if (now >= next_update_time_) update_controller(now, primary, follows_reference);
 
   max_rate_hz_ = 0;
+  int needed_standby_count = needs_standbys_ ? kProbedStandbyCount : 0;
   const bool is_relay = config_.role == Role::kRelay;
   // A radio that is still on a full parent has no usable standby. It asks the others as an active
   // client, so that a full one makes room in turn.
@@ -94,7 +95,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
     double rate_hz = is_primary ? controller_.get_rate_hz(config_.rate_hz)
                                 : compute_standby_rate(*source, primary);
     // The server has reserved the base rate for a standby.
-    if (is_destination || is_acquiring(now, *source)) {
+    const bool is_needed = !is_primary && source->is_answering() && needed_standby_count-- > 0;
+    if (is_destination || is_needed || is_acquiring(now, *source)) {
       rate_hz =
           std::max(rate_hz, std::min(config_.rate_hz, get_base_rate_hz({.is_relay = is_relay})));
     }

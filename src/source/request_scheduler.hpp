@@ -24,6 +24,8 @@ class RequestScheduler {
   void record_client_need(MonotonicTime time) {
     client_need_time_ = std::max(client_need_time_, time);
   }
+  /// While it is set, the first two standbys get the base rate.
+  void set_needs_standbys(bool needs_standbys) { needs_standbys_ = needs_standbys; }
 
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacement_time_; }
   /// Returns the highest rate of the last `send_requests`.
@@ -42,6 +44,7 @@ class RequestScheduler {
   const CandidateList& sources_;
   double max_rate_hz_ = 0;
   bool is_locked_ = false;
+  bool needs_standbys_ = false;
   MonotonicTime lock_time_ = MonotonicTime::min();  ///< Of the last decision with a lock.
   RateController controller_;
   std::optional<double> need_ratio_;  ///< The peak of the published clock since the last update.

@@ -15,9 +15,11 @@
 #include "feeder/feeder.hpp"
 #include "feeder/gpsd_parser.hpp"
 #include "feeder/ts2phc_parser.hpp"
+#include "neighbor/neighbor_json.hpp"
 #include "synctreectl/oran_sync.hpp"
 #include "synctreectl/ptp4l_import.hpp"
 #include "synctreectl/text_output.hpp"
+#include "util/file_descriptor.hpp"
 
 namespace synctree {
 namespace {
@@ -28,9 +30,10 @@ constexpr Duration kMaxReplyTimeout = 5s;
 constexpr Duration kPollInterval = 100ms;
 
 ControlClient create_client(const CommandOptions& options) {
-  return {
-      options.config_path ? load_control_socket_path(*options.config_path) : options.socket_path,
-      std::clamp(from_seconds(options.timeout_s), kMinReplyTimeout, kMaxReplyTimeout)};
+  return {options.config_path
+              ? load_path(*options.config_path, "control_socket", kDefaultControlSocketPath)
+              : options.socket_path,
+          std::clamp(from_seconds(options.timeout_s), kMinReplyTimeout, kMaxReplyTimeout)};
 }
 
 void print_result(const CommandOptions& options, const Json& result,
@@ -69,6 +72,20 @@ std::string format_active_clients(const Json& clients) {
   return fmt::to_string(fmt::join(addresses, ", "));
 }
 
+Json read_page_neighbors(const std::string& page_path) {
+  synctree_neighbor_reader* reader = nullptr;
+  std::array<synctree_neighbor, SYNCTREE_MAX_NEIGHBORS> neighbors{};
+  std::uint32_t count = 0;
+  synctree_result result = synctree_open_neighbors(page_path.c_str(), &reader);
+  if (result == SYNCTREE_ERROR_SYSTEM) check_system_call(-1, "cannot open " + page_path);
+  if (result == SYNCTREE_OK)
+    result = synctree_read_neighbors(reader, neighbors.data(), neighbors.size(), &count);
+  synctree_close_neighbors(reader);
+  if (result != SYNCTREE_OK)
+    throw std::runtime_error(fmt::format("{}: {}", page_path, synctree_describe_result(result)));
+  return encode_neighbors(std::span(neighbors).first(count));
+}
+
 }  // namespace
 
 void print_status(const CommandOptions& options) {
@@ -91,6 +108,17 @@ void print_monitored_clients(const CommandOptions& options) {
 void print_ports(const CommandOptions& options) {
   const Json status = create_client(options).send_request("status");
   print_result(options, status.value("ethernet_ports", Json::array()), format_ports);
+}
+
+void print_neighbors(const CommandOptions& options) {
+  if (!options.page_path && options.socket_path != kDefaultControlSocketPath) {
+    const Json status = create_client(options).send_request("status");
+    return print_result(options, status.value("neighbors", Json::array()), format_neighbors);
+  }
+  std::string page_path = options.page_path.value_or(SYNCTREE_DEFAULT_PAGE_PATH);
+  if (!options.page_path && options.config_path)
+    page_path = load_path(*options.config_path, "clock_page", SYNCTREE_DEFAULT_PAGE_PATH);
+  print_result(options, read_page_neighbors(page_path), format_neighbors);
 }
 
 void print_oran_sync(const CommandOptions& options) {

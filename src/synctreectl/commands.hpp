@@ -15,6 +15,7 @@ struct CommandOptions {
   std::string socket_path = kDefaultControlSocketPath;
   std::optional<std::string> config_path;  ///< If set, its control socket replaces `socket_path`.
   bool json = false;
+  std::optional<std::string> page_path;
   double timeout_s = 60;  ///< For the commands that wait.
 };
 
@@ -23,6 +24,8 @@ void print_sources(const CommandOptions& options);
 void print_clients(const CommandOptions& options);
 void print_monitored_clients(const CommandOptions& options);
 void print_ports(const CommandOptions& options);
+/// Reads the clock page, which needs no daemon. With only `socket_path` set, it asks the daemon.
+void print_neighbors(const CommandOptions& options);
 void print_oran_sync(const CommandOptions& options);
 /// Also waits for a daemon that is still starting.
 void wait_until_locked(const CommandOptions& options);

@@ -4,6 +4,7 @@
 
 #include "daemon/config/command_line.hpp"
 #include "feeder/synce4l_client.hpp"
+#include "synctree/synctree.h"
 #include "synctreectl/commands.hpp"
 
 namespace synctree {
@@ -31,6 +32,10 @@ void add_query_commands(CLI::App& app, CommandOptions& options) {
   app.add_subcommand("ports", "List the G.8275.1 ports")->callback([&] { print_ports(options); });
   app.add_subcommand("monitor", "List the monitored third-party clients and their errors")
       ->callback([&] { print_monitored_clients(options); });
+  app.add_subcommand("neighbors", "Show the bound to each neighboring radio, from the clock page")
+      ->callback([&] { print_neighbors(options); })
+      ->add_option("--page", options.page_path, "The clock page; without it, -s asks the daemon")
+      ->default_str(SYNCTREE_DEFAULT_PAGE_PATH);
   app.add_subcommand("o-ran-sync", "Print the status as JSON of the YANG model o-ran-sync")
       ->callback([&] { print_oran_sync(options); });
   auto* wait = app.add_subcommand("wait-locked", "Wait until the clock is locked");

@@ -195,6 +195,18 @@ std::string format_monitored_clients(const Json& clients) {
   return format_table(rows);
 }
 
+std::string format_neighbors(const Json& neighbors) {
+  std::vector<Row> rows{{"NAME", "CONDITION", "BOUND_NS", "MIN_OFFSET_NS", "MAX_OFFSET_NS",
+                         "COMMON_RELAY", "ASSURANCE", "IDENTITY"}};
+  for (const Json& neighbor : neighbors) {
+    Row& row = rows.emplace_back();
+    for (const char* key : {"name", "condition", "bound_ns", "min_offset_ns", "max_offset_ns",
+                            "common_relay", "assurance", "identity"})
+      row.push_back(format_member(neighbor, key));
+  }
+  return format_table(rows);
+}
+
 std::string format_clients(const Json& clients) {
   std::vector<Row> rows{
       {"ADDRESS", "IDENTITY", "TYPE", "STANDBY", "RATE_HZ", "REMAINING_S", "KEY"}};

@@ -13,6 +13,7 @@ namespace synctree {
 [[nodiscard]] std::string format_sources(const Json& sources);
 /// Returns the keys to add to each [[parent]] table.
 [[nodiscard]] std::string format_calibrations(const Json& sources);
+[[nodiscard]] std::string format_neighbors(const Json& neighbors);
 [[nodiscard]] std::string format_clients(const Json& clients);
 [[nodiscard]] std::string format_monitored_clients(const Json& clients);
 [[nodiscard]] std::string format_ports(const Json& ports);

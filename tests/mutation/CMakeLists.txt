@@ -5,7 +5,7 @@ if(SYNCTREE_SANITIZE)
 endif()
 set(mutate /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/mutate.py)
 set(source_patterns
-  proof/*pp path/*pp integrity/*pp source/*pp clock/*pp node/*pp selection/*pp)
+  proof/*pp path/*pp integrity/*pp source/*pp clock/*pp node/*pp selection/*pp neighbor/*pp)
 list(TRANSFORM source_patterns PREPEND ${PROJECT_SOURCE_DIR}/src/)
 file(GLOB original_sources CONFIGURE_DEPENDS ${source_patterns})
 string(REPLACE ${PROJECT_SOURCE_DIR}/src/ ${CMAKE_CURRENT_BINARY_DIR}/src/

@@ -13,6 +13,7 @@ const PROMISE_DESCRIPTIONS = {
   recovery: "120 s after the last fault, a node is locked within its bound",
   frequency: "The frequency error never exceeds the published frequency bound",
   announced_class: "A G.8275.1 port announces class 6 only within the phase budget",
+  relative_bound: "Neighboring radios never differ by more than their published relative bound",
 };
 const CONFORMANCE_CHECKS = {
   time_error: ["max|TE|", "G.8271, class 4"],

@@ -7,51 +7,24 @@
 #include <array>
 #include <tuple>
 
-#include "clock/checksum.hpp"
-
 namespace synctree {
 namespace {
-
-struct SlotHeader {
-  std::uint64_t generation = 0;
-  std::uint64_t size = 0;
-  std::uint64_t checksum = 0;
-};
 
 constexpr std::size_t kMaxDataSize = PageAppendix::kSlotSize - sizeof(SlotHeader);
 /// Holds the checkpoint of a node with 16 parents.
 constexpr off_t kReservedCheckpointSize = off_t{64} << 10U;
 
-off_t compute_slot_offset(std::size_t section_index, std::uint64_t generation) {
-  return static_cast<off_t>(PageAppendix::kOffset +
-                            (2 * section_index + generation % 2) * PageAppendix::kSlotSize);
-}
-
-std::uint64_t compute_checksum(std::uint64_t generation, const std::string& data) {
-  std::uint64_t checksum = compute_field_checksum(generation, data.size());
-  for (std::size_t offset = 0; offset < data.size(); offset += sizeof checksum) {
-    std::uint64_t word = 0;
-    data.copy(reinterpret_cast<char*>(&word), sizeof word, offset);
-    checksum += compute_field_checksum(word, word + offset);
-  }
-  return checksum;
-}
-
 }  // namespace
 
 void PageAppendix::load_sections(const FileDescriptor& file) {
-  for (std::size_t slot_index = 0; slot_index < 2 * sections_.size(); ++slot_index) {
-    Section& section = sections_[slot_index / 2];
-    const off_t offset = compute_slot_offset(slot_index / 2, slot_index);
-    SlotHeader header;
-    if (pread(file.get(), &header, sizeof header, offset) != sizeof header ||
-        header.size > kMaxDataSize || header.generation <= section.generation)
-      continue;
-    std::string data(header.size, '\0');
-    if (pread(file.get(), data.data(), data.size(), offset + off_t{sizeof header}) ==
-            std::ssize(data) &&
-        header.checksum == compute_checksum(header.generation, data))
-      section = {header.generation, std::move(data)};
+  for (std::size_t index = 0; index < sections_.size(); ++index) {
+    std::string data;
+    const std::optional<SlotHeader> header = read_section(file.get(), index, [&](std::size_t size) {
+      data.resize(size);
+      return std::as_writable_bytes(std::span(data));
+    });
+    if (header && header->generation > sections_[index].generation)
+      sections_[index] = {header->generation, std::move(data)};
   }
 }
 
@@ -82,7 +55,8 @@ void PageAppendix::write_all_sections(const FileDescriptor& file) {
 bool PageAppendix::write_section(const FileDescriptor& file, std::size_t index) const {
   const auto& [generation, data] = sections_[index];
   if (data.empty()) return true;
-  SlotHeader header{generation, data.size(), compute_checksum(generation, data)};
+  SlotHeader header{generation, data.size(),
+                    compute_slot_checksum(generation, std::as_bytes(std::span(data)))};
   const std::array<iovec, 2> parts{
       {{&header, sizeof header}, {const_cast<char*>(data.data()), data.size()}}};
   if (data.size() <= kMaxDataSize &&

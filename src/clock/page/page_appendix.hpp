@@ -6,19 +6,16 @@
 #include <cstdint>
 #include <string>
 
+#include "clock/page/section_slot.hpp"
 #include "util/file_descriptor.hpp"
 
 namespace synctree {
 
-/// In the order of the file. A failed write discards its section and all later ones from the file,
-/// until the next write.
-enum class PageSection : std::uint8_t { kCheckpoint, kLostTime, kSecondVerdict, kSubscribers };
-
 /// A section's writes alternate between two slots, so a crash during one leaves the previous data.
 class PageAppendix {
  public:
-  static constexpr std::size_t kOffset = std::size_t{1} << 16;
-  static constexpr std::size_t kSlotSize = std::size_t{1} << 20;
+  static constexpr std::size_t kOffset = kAppendixOffset;
+  static constexpr std::size_t kSlotSize = kSectionSlotSize;
 
   /// Takes the newest intact data of each section of `file`.
   void load_sections(const FileDescriptor& file);
@@ -40,7 +37,7 @@ class PageAppendix {
   [[nodiscard]] bool write_section(const FileDescriptor& file, std::size_t index) const;
   void write_all_sections(const FileDescriptor& file);
 
-  std::array<Section, static_cast<std::size_t>(PageSection::kSubscribers) + 1> sections_;
+  std::array<Section, static_cast<std::size_t>(PageSection::kNeighbors) + 1> sections_;
   bool has_failed_write_ = false;
 };
 

@@ -51,6 +51,14 @@ class PageWriter final : public ClockPublisher {
   /// Returns the writer's own copy of the page.
   [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
 
+  /// Replaces the `NeighborSection`. A file without one gets none for empty `records`.
+  void store_neighbors(std::span<const std::byte> records) {
+    if (records.empty() && file_.get_section(PageSection::kNeighbors).empty()) return;
+    std::string data(records.size() + 1, '\0');
+    std::ranges::copy(records, std::as_writable_bytes(std::span(data)).begin());
+    file_.store_section(PageSection::kNeighbors, std::move(data));
+  }
+
   /// For the sections of its appendix.
   [[nodiscard]] PageFile& get_file() { return file_; }
 

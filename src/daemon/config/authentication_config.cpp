@@ -160,6 +160,8 @@ void read_authentication(const TomlTable& root, const std::string& key_path, Nod
   for (const ParentConfig& parent : node.parents) {
     if (!parent.ethernet) peer_networks.push_back({parent.endpoint.address});
   }
+  for (const NeighborConfig& neighbor : node.neighbors)
+    peer_networks.push_back({neighbor.endpoint.address});
   if (node.port.authentication) node.port.authentication->peer_networks = peer_networks;
   for (NetworkAuthentication& entry : node.port.network_authentication) {
     if (entry.authentication) entry.authentication->peer_networks = peer_networks;

@@ -334,6 +334,7 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
     root.throw_error("server",
                      R"(is not allowed with role = "radio", except for its allowed_networks)");
   }
+  config.node.neighbors = read_neighbors(root, config);
   config.node.monitors = read_monitors(root, config.node);
   if (role == Role::kGrandmaster) {
     read_reference(root.get_table("reference"), config);
@@ -351,10 +352,10 @@ DaemonConfig parse_config(std::string_view text, const std::string& path) {
   return config;
 }
 
-std::string load_control_socket_path(const std::string& config_path) {
+std::string load_path(const std::string& config_path, const char* key, const char* default_path) {
   const auto document = TomlDocument::load_file(config_path, kMaxFileSize);
-  return read_path(document.get_root().get_table("paths"), "control_socket",
-                   kDefaultControlSocketPath, std::filesystem::path(config_path).parent_path());
+  return read_path(document.get_root().get_table("paths"), key, default_path,
+                   std::filesystem::path(config_path).parent_path());
 }
 
 }  // namespace synctree

@@ -51,7 +51,9 @@ struct DaemonConfig {
 [[nodiscard]] DaemonConfig load_config(const std::string& path);
 /// `path` names the text in errors and is the base of relative paths.
 [[nodiscard]] DaemonConfig parse_config(std::string_view text, const std::string& path);
-/// Reads only that key, so it needs neither a valid configuration nor access to the key file.
-[[nodiscard]] std::string load_control_socket_path(const std::string& config_path);
+/// Reads only `key` of [paths], so it needs neither a valid configuration nor access to the key
+/// file.
+[[nodiscard]] std::string load_path(const std::string& config_path, const char* key,
+                                    const char* default_path);
 
 }  // namespace synctree

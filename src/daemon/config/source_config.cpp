@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
 
 #include "core/text_format.hpp"
 #include "daemon/config/address_values.hpp"
 #include "daemon/config/ethernet_config.hpp"
 #include "linux/udp/socket_address.hpp"
+#include "neighbor/neighbor_record.hpp"
 
 namespace synctree {
 namespace {
@@ -113,6 +115,23 @@ void check_interface(const TomlTable& table, const ParentConfig& parent,
       fmt::format("must be network.interface or one of network.extra_interfaces, got {:?}", name));
 }
 
+NeighborConfig read_neighbor(const TomlTable& table, const RuntimeConfig& runtime) {
+  ParentConfig peer{.endpoint = {to_address(table.get_value("address")), read_event_port(table)},
+                    .interface_name = table.get_string("interface", "")};
+  check_reachable(table, peer.endpoint, runtime.bind_endpoint);
+  std::string name = table.get_string("name", format_endpoint(peer.endpoint));
+  if (name.empty() || name.size() > kMaxNeighborNameSize ||
+      std::ranges::any_of(name, [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
+    table.throw_error("name",
+                      fmt::format("must have 1 to {} bytes and no control character, got {:?}",
+                                  kMaxNeighborNameSize, name));
+  }
+  if (peer.interface_name.empty() && is_link_local(peer.endpoint.address))
+    peer.interface_name = runtime.interface_name;
+  check_interface(table, peer, runtime);
+  return {std::move(name), peer.endpoint, peer.interface_name};
+}
+
 ParentConfig read_unicast_parent(const TomlTable& root, const TomlTable& table,
                                  const RuntimeConfig& runtime) {
   ParentConfig parent;
@@ -193,6 +212,31 @@ std::vector<ParentConfig> read_parents(const TomlTable& root, const DaemonConfig
     add_parent(table, read_ethernet_parent(root, table, ports[index], config.node));
   }
   return parents;
+}
+
+std::vector<NeighborConfig> read_neighbors(const TomlTable& root, const DaemonConfig& config) {
+  const auto values = root.get_array("neighbor");
+  if (const Role role = config.node.role; !values.empty() && role != Role::kRadio)
+    root.throw_error("neighbor",
+                     fmt::format(R"(is not allowed with role = "{}")", to_string(role)));
+  if (values.size() > kMaxNeighborCount) {
+    root.throw_error("neighbor", fmt::format("must have at most {} [[neighbor]] tables, got {}",
+                                             kMaxNeighborCount, values.size()));
+  }
+  std::vector<NeighborConfig> neighbors;
+  for (const TomlValue& value : values) {
+    const TomlTable table = value.to_table();
+    NeighborConfig neighbor = read_neighbor(table, config.runtime);
+    if (std::ranges::count(config.node.parents, neighbor.endpoint, &ParentConfig::endpoint) > 0)
+      table.throw_error("address", "and port are those of a parent");
+    for (std::size_t index = 0; index < neighbors.size(); ++index) {
+      const std::string predicate = fmt::format("duplicates neighbor[{}]", index);
+      if (neighbors[index].endpoint == neighbor.endpoint) table.throw_error("address", predicate);
+      if (neighbors[index].name == neighbor.name) table.throw_error("name", predicate);
+    }
+    neighbors.push_back(std::move(neighbor));
+  }
+  return neighbors;
 }
 
 }  // namespace synctree

@@ -14,6 +14,9 @@ inline constexpr NumberRange kPpbRange{0, 1e6};
 /// Returns the [[parent]] tables, and then the client ports.
 [[nodiscard]] std::vector<ParentConfig> read_parents(const TomlTable& root,
                                                      const DaemonConfig& config);
+/// Returns the [[neighbor]] tables. `config` has its parents.
+[[nodiscard]] std::vector<NeighborConfig> read_neighbors(const TomlTable& root,
+                                                         const DaemonConfig& config);
 [[nodiscard]] std::uint16_t read_event_port(const TomlTable& table);
 [[nodiscard]] OscillatorLimits read_oscillator(const TomlTable& table,
                                                const OscillatorLimits& defaults);

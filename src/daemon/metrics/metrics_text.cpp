@@ -217,6 +217,17 @@ void add_source_families(std::vector<MetricFamily>& families, const Json& source
   }
 }
 
+void add_neighbor_families(std::vector<MetricFamily>& families, const Json& neighbors) {
+  constexpr MetricDefinition kBound{"neighbor_bound_seconds", "/bound_ns",
+                                    "Limit on the difference from a neighbor's clock.", kNano};
+  auto& info_family = add_family(families, "neighbor_info", "Each neighbor and its condition.");
+  for (const Json& neighbor : neighbors)
+    add_sample(info_family, 1, make_labels(neighbor, {"name", "condition"}));
+  auto& bound_family = add_family(families, kBound.name, kBound.help);
+  for (const Json& neighbor : neighbors)
+    add_json_sample(bound_family, kBound, neighbor, make_labels(neighbor, {"name"}));
+}
+
 void add_ethernet_families(std::vector<MetricFamily>& families, const Json& ports) {
   for (const MetricDefinition& definition : kEthernetMetrics) {
     auto& family = add_family(families, definition.name, definition.help);
@@ -273,6 +284,7 @@ std::string format_metrics(const Json& status) {
     add_system_clock_families(families, status.at("system_clock"));
     add_source_families(families, status.at("sources"));
     add_ethernet_families(families, status.at("ethernet_ports"));
+    if (status.contains("neighbors")) add_neighbor_families(families, status.at("neighbors"));
     add_limits_families(families, status.at("limits"));
     add_labels_sample(add_family(families, "config_info", "Digests of the running configuration."),
                       status.at("config"));

@@ -41,6 +41,8 @@ class PhcOutput final : private PhcDevice, public ClockPublisher {
   ~PhcOutput() override;
 
   [[nodiscard]] bool publish_record(const ClockRecord& record) override;
+  void commit_output(ClockCommitment& commitment) override { steering_.commit_output(commitment); }
+  void resume_commitments() { steering_.resume_commitments(page_.get_record()); }
   /// Returns whether readers see `record` as locked at `now`, which follows the last adjustment.
   [[nodiscard]] bool is_locked(const ClockRecord& record, OscillatorTime now) const;
   /// Returns whether the driver may have cleared the adjustment since `update_steering`.

@@ -37,7 +37,8 @@ Server::Server(const ServerConfig& config, MessagePort& port, std::uint64_t rand
       random_(~random_seed),
       admission_(config, port, table_),
       rates_(port, table_),
-      negotiator_(admission_, rates_, port, table_, snapshot_, random_seed) {
+      negotiator_(admission_, rates_, port, table_, snapshot_, random_seed),
+      anchors_(port) {
   update_capacity();
 }
 
@@ -79,6 +80,10 @@ void Server::handle_message(Instant now, const IncomingPacket& packet, const Mes
     // Otherwise they would wait behind all requests of this poll.
     if (has_due_reply(now.monotonic)) send_due_replies(now);
     handle_delay_req(now, packet, message);
+  } else if (message.anchor_demand_s != 0) {
+    anchors_.handle_request(now.monotonic,
+                            table_.find_grantee(packet.source, message.source_port.clock_identity),
+                            message, snapshot_);
   } else if (message.type == MessageType::kSignaling) {
     negotiator_.handle_signaling(now.monotonic, packet.source, message);
     Grantee* grantee = table_.find_grantee(packet.source, message.source_port.clock_identity);

@@ -8,6 +8,7 @@
 
 #include "core/packet.hpp"
 #include "ptp/responder/admission_control.hpp"
+#include "ptp/responder/anchor_responder.hpp"
 #include "ptp/responder/grant_table.hpp"
 #include "ptp/responder/negotiator.hpp"
 #include "ptp/responder/objection_table.hpp"
@@ -91,6 +92,7 @@ class Server {
   [[nodiscard]] MonotonicTime get_high_need_time() const {
     return high_need_time_.load(std::memory_order_relaxed);
   }
+  [[nodiscard]] AnchorResponder& get_anchors() { return anchors_; }
   [[nodiscard]] ServerCounters get_counters() const;
   [[nodiscard]] std::vector<ClientStatus> list_clients(Instant now) const;
   [[nodiscard]] const ClientObjections& get_objections() const {
@@ -130,6 +132,7 @@ class Server {
   RateAllocator rates_;
   Negotiator negotiator_;
   ObjectionTable objections_;
+  AnchorResponder anchors_;
 };
 
 }  // namespace synctree

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "clock/clock_record.hpp"
@@ -21,6 +22,8 @@ struct ServiceSnapshot {
   std::optional<LinkStatus> link;        ///< Set on a relay that is not `serving`.
   std::vector<std::uint8_t> path_trace;  ///< Ends with this node's identity.
   std::vector<std::uint8_t> propagated_tlvs;
+  /// A relay's encoded `RelationItem`. Null unless a client has asked for it.
+  std::shared_ptr<const std::vector<std::uint8_t>> anchor_table;
   /// A grandmaster's `status` describes only the timestamps between these two.
   OscillatorTime start_time = OscillatorTime::min();
   OscillatorTime end_time = OscillatorTime::max();

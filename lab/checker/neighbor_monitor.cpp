@@ -1,0 +1,130 @@
+#include "lab/checker/neighbor_monitor.hpp"
+
+#include <cmath>
+
+#include "lab/checker/excuses.hpp"
+#include "lab/checker/liveness_miss.hpp"
+#include "lab/checker/node_monitor.hpp"
+#include "neighbor/neighbor_record.hpp"
+#include "util/quantile.hpp"
+
+namespace synctree::lab {
+namespace {
+
+using ClockRead = NeighborMonitor::ClockRead;
+using NeighborRead = NeighborMonitor::NeighborRead;
+
+/// Between two reads that are further apart, a clock may have turned, or its reads have failed.
+constexpr Duration kMaxReadGap = 250ms;
+
+/// Judges what one radio has published about one neighbour.
+class PairCheck {
+ public:
+  PairCheck(const Scenario& scenario, NodeIndex node, NodeIndex neighbor,
+            const NeighborMonitor& neighbor_monitor)
+      : scenario_(scenario), node_(node), neighbor_(neighbor), other_(neighbor_monitor) {}
+
+  /// Call in time order. Appends the bound of a read after the warm-up to `bounds_ns`.
+  void check_read(const ClockRead& own, const NeighborRead& read, Metrics& metrics,
+                  std::vector<float>& bounds_ns) {
+    const std::vector<ClockRead>& reads = other_.get_clock_reads();
+    while (next_index_ < reads.size() && reads[next_index_].time < own.time) ++next_index_;
+    if (next_index_ == 0 || next_index_ == reads.size()) return;
+    const ClockRead& before = reads[next_index_ - 1];
+    const ClockRead& after = reads[next_index_];
+    if (before.epoch_index != after.epoch_index || after.time - before.time > kMaxReadGap) return;
+
+    const Interval published_ns{read.low_ns, read.high_ns};
+    const bool has_bound = std::isfinite(read.high_ns) && !is_of_earlier_epoch(own, read, before);
+    const Interval true_offset_ns = Interval{before.error_ns, before.error_ns}
+                                        .compute_hull({after.error_ns, after.error_ns})
+                                        .shift(-own.error_ns);
+    if (has_bound && !published_ns.overlaps(true_offset_ns)) {
+      failures_.record_failure(Promise::kRelativeBound, own.time,
+                               "{} is {:.0f} ns ahead, published as {:.1f} to {:.1f} ns",
+                               get_node_name(scenario_, neighbor_), true_offset_ns.get_midpoint(),
+                               published_ns.low, published_ns.high);
+    }
+    if (own.time < scenario_.warmup) return;
+    const double bound_ns = has_bound ? published_ns.get_magnitude()
+                                      : own.bound_ns + std::max(before.bound_ns, after.bound_ns);
+    const double fraction =
+        to_seconds(own.time - before.time) / to_seconds(after.time - before.time);
+    const double error_ns = std::lerp(before.error_ns, after.error_ns, fraction) - own.error_ns;
+    bounds_ns.push_back(static_cast<float>(bound_ns));
+    update_maximum(metrics.max_relative_bound_ns, Extremum{bound_ns, node_, own.time});
+    update_maximum(metrics.max_relative_error_ns, Extremum{std::abs(error_ns), node_, own.time});
+  }
+
+  [[nodiscard]] const std::vector<Failure>& get_failures() const {
+    return failures_.get_failures();
+  }
+
+ private:
+  /// Returns whether the commitment of `read` precedes the epoch of the neighbour's read `current`.
+  [[nodiscard]] bool is_of_earlier_epoch(const ClockRead& own, const NeighborRead& read,
+                                         const ClockRead& current) const {
+    const ScenarioTime commit_time = own.time - from_seconds(read.commitment_age_s);
+    return current.epoch_index > 0 && commit_time < other_.get_epoch_starts()[current.epoch_index];
+  }
+
+  const Scenario& scenario_;
+  NodeIndex node_;
+  NodeIndex neighbor_;
+  const NeighborMonitor& other_;
+  std::size_t next_index_ = 0;
+  FailureLog failures_{scenario_, node_};
+};
+
+}  // namespace
+
+void NeighborMonitor::observe_read(const ClockObservation& observation, const PageSample& sample,
+                                   std::span<const NeighborRecord> records) {
+  const ClockReading& reading = observation.reading.value();
+  if (reading.state == ClockState::kFreeRunning) return;
+  const std::pair epoch{observation.power_cycle_count, sample.record.epoch};
+  if (std::exchange(epoch_, epoch) != epoch || epoch_starts_.empty())
+    epoch_starts_.push_back(observation.time);
+  clock_reads_.push_back({observation.time, compute_error_ns(reading, observation.time),
+                          static_cast<float>(reading.bound_ns),
+                          static_cast<std::uint32_t>(epoch_starts_.size() - 1)});
+  for (std::size_t index = 0; index < neighbor_count_; ++index) {
+    NeighborRead& read = neighbor_reads_.emplace_back();
+    if (index >= records.size()) continue;
+    const std::optional<Interval> offset_ns = records[index].compute_reading(sample).offset_ns;
+    if (!offset_ns) continue;
+    const Duration age = to_reference_time(observation.time) - records[index].commit_time;
+    read = {std::nextafter(static_cast<float>(offset_ns->low), -HUGE_VALF),
+            std::nextafter(static_cast<float>(offset_ns->high), HUGE_VALF),
+            static_cast<float>(to_seconds(age))};
+  }
+}
+
+void check_neighbor_pairs(const NetworkHistory& history, std::span<const NodeMonitor> monitors,
+                          CheckResult& result) {
+  const Scenario& scenario = history.get_scenario();
+  std::vector<float> bounds_ns;
+  for (const NodeMonitor& monitor : monitors) {
+    const std::vector<NodeIndex>& neighbors = scenario.nodes[monitor.node].neighbors;
+    const std::vector<ClockRead>& reads = monitor.neighbors.get_clock_reads();
+    for (std::size_t neighbor_index = 0; neighbor_index < neighbors.size(); ++neighbor_index) {
+      const NodeIndex neighbor = neighbors[neighbor_index];
+      PairCheck check(scenario, monitor.node, neighbor, monitors[neighbor].neighbors);
+      for (std::size_t index = 0; index < reads.size(); ++index) {
+        check.check_read(reads[index], monitor.neighbors.get_neighbor_read(index, neighbor_index),
+                         result.metrics, bounds_ns);
+      }
+      if (check.get_failures().empty()) continue;
+      const SpanSet excused = Excuses(history, monitor.node).get_excused_spans(Promise::kBound) +
+                              Excuses(history, neighbor).get_excused_spans(Promise::kBound);
+      for (Failure failure : check.get_failures()) {
+        failure.excused = contains(excused, failure.time);
+        add_failure(failure, result);
+      }
+    }
+  }
+  if (!bounds_ns.empty())
+    result.metrics.relative_bound_p99_ns = compute_quantile(std::move(bounds_ns), 0.99);
+}
+
+}  // namespace synctree::lab

@@ -1,0 +1,55 @@
+#include "neighbor/neighbor_json.hpp"
+
+#include <nlohmann/json.hpp>
+
+#include "clock/page/page_writer.hpp"
+#include "core/text_format.hpp"
+#include "neighbor/neighbor_section.hpp"
+
+namespace synctree {
+namespace {
+
+Assurance get_assurance(const synctree_neighbor& neighbor) {
+  if ((neighbor.flags & SYNCTREE_FLAG_PROVEN) != 0) return Assurance::kProven;
+  return (neighbor.flags & SYNCTREE_FLAG_SURVEYED) != 0 ? Assurance::kSurveyed
+                                                        : Assurance::kUnknown;
+}
+
+}  // namespace
+
+Json encode_neighbors(std::span<const synctree_neighbor> neighbors) {
+  Json result = Json::array();
+  for (const synctree_neighbor& neighbor : neighbors) {
+    const auto select_if_bounded = [&](const auto& value) {
+      return neighbor.bound_ns != SYNCTREE_UNBOUNDED ? Json(value) : Json();
+    };
+    result.push_back(
+        {{"name", std::string(std::begin(neighbor.name))},
+         {"identity", neighbor.identity != 0 ? Json(format_identity(neighbor.identity)) : Json()},
+         {"condition", to_string(static_cast<NeighborCondition>(neighbor.condition))},
+         {"bound_ns", select_if_bounded(neighbor.bound_ns)},
+         {"min_offset_ns", select_if_bounded(neighbor.min_offset_ns)},
+         {"max_offset_ns", select_if_bounded(neighbor.max_offset_ns)},
+         {"epoch", select_if_bounded(neighbor.epoch)},
+         {"assurance", select_if_bounded(to_string(get_assurance(neighbor)))},
+         {"common_relay", select_if_bounded((neighbor.flags & SYNCTREE_FLAG_COMMON_RELAY) != 0)}});
+  }
+  return result;
+}
+
+Json encode_neighbors(PageWriter& writer, clockid_t clock_id) {
+  const std::string& data = writer.get_file().get_section(PageSection::kNeighbors);
+  std::vector<synctree_neighbor> neighbors(data.size() / sizeof(NeighborRecord));
+  PageSample sample;
+  if (neighbors.empty() ||
+      PageReader{writer.get_page(), clock_id}.read_sample(sample) != SYNCTREE_OK)
+    sample.record = {};
+  for (std::size_t index = 0; index < neighbors.size(); ++index) {
+    NeighborRecord record;
+    std::memcpy(static_cast<void*>(&record), &data[index * sizeof record], sizeof record);
+    neighbors[index] = convert_neighbor(record, sample);
+  }
+  return encode_neighbors(neighbors);
+}
+
+}  // namespace synctree
