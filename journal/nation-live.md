@@ -54,7 +54,7 @@ hosts 53 and 59 stalled for 7 and 11 s. Crossings took up to 5.4 s.
 | Violations of a safety promise | 0 |
 | Late re-locks | 2,042 |
 | Radios locked after 10 s | 291,917 |
-| Worst locked error: before the power cut; just after it | 191 ns; 732 ns, not traced |
+| Worst locked error: before the power cut; just after it | 191 ns; 732 ns, [at a first lock](first-lock-accuracy.md) |
 | Bound, p99 | 1,032 ns |
 | Packets a second; busy cores | 12.1 million; about 212 |
 
@@ -71,4 +71,4 @@ hosts 53 and 59 stalled for 7 and 11 s. Crossings took up to 5.4 s.
 | Every radio locked | 9.09 | 13.31 | 46.46 | 46 |  |  |  |  |  |  |
 | Outage after crash at 150 s | 0.00 | 2.82 | 38.18 | 46 |  |  |  |  |  |  |
 
-Next: trace the 732 ns in `simulate`, and find why host 46 fell behind, before another run.
+Next: find why host 46 fell behind, before another run.

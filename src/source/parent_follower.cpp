@@ -16,6 +16,13 @@ namespace {
 
 static_assert(kMaxParentCount <= std::numeric_limits<ParentMask>::digits);
 
+/// For this long after the first lock, the set narrows by itself, so centering would add hundreds
+/// of nanoseconds of error for a second or two of transmission.
+constexpr Duration kCenteringDelay = 30s;
+/// Before the first lock, a source replaces the held estimate unless its deviation is larger by
+/// this much. It admits a link in a one-way queue that has a declared floor.
+constexpr double kRestartToleranceNs = 100;
+
 OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
   return now.oscillator + (time - now.monotonic);
 }
@@ -224,7 +231,8 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
   TimeState state{.adoption_count = combiner_.get_adoption_count(),
                   .is_disputed = combiner_.has_alarm(),
                   .is_quiet = selector_.is_quiet(now.monotonic)};
-  if (result) describe_time(now.monotonic, *result, fuse_sources(now, state.target), state);
+  if (result)
+    describe_time(now.monotonic, *result, fuse_sources(now, state.target), has_locked, state);
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_)) {
     // A relay must lock before it serves, so a start in holdover would only cost it its step.
     state.target.may_start_in_holdover =
@@ -298,7 +306,8 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
   TimeState state{.adoption_count = combiner_.get_adoption_count(),
                   .is_disputed = combiner_.has_alarm(),
                   .is_quiet = selector_.is_quiet(now.monotonic)};
-  describe_time(now.monotonic, result, reference_->compute_estimate(now.oscillator), state);
+  describe_time(now.monotonic, result, reference_->compute_estimate(now.oscillator), has_locked,
+                state);
   // The parents have a horizon to outvote a spoofed receiver.
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_) &&
       reference_->get_healthy_duration(now.monotonic) < kHorizon &&
@@ -316,7 +325,15 @@ TimeState ParentFollower::follow_reference(Instant now, const ClockRecord& recor
 }
 
 void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
-                                   const std::optional<SourceEstimate>& source, TimeState& state) {
+                                   const std::optional<SourceEstimate>& source, bool has_locked,
+                                   TimeState& state) {
+  if (!has_locked) {
+    // A held estimate with a young rate is soon farther off than its deviation, and the handover
+    // from it would keep that error for the first step.
+    if (source && source->deviations.time_ns <= steering_.get_sigma_ns() + kRestartToleranceNs)
+      steering_ = {};
+    centering_start_ = now + kCenteringDelay;
+  }
   TimeSet set = result.own_set;
   // The set allows for a recent loss of the frequency reference, which the steering need not.
   const FrequencyReference* const reference = combiner_.get_frequency_reference();
@@ -331,7 +348,7 @@ void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
   state.target.time = {result.served.time, state.status.estimate};
   // The middle of a cover for a suspect is neither side's time. The clients of an Ethernet port
   // have no bound, so they would get only the error.
-  state.target.may_center = config_.role == Role::kRadio &&
+  state.target.may_center = config_.role == Role::kRadio && now >= centering_start_ &&
                             !config_.has_ethernet_port(EthernetRole::kServer) &&
                             result.served.time == result.own_set;
   if (state.target.may_center) {

@@ -111,7 +111,8 @@ class ParentFollower {
   [[nodiscard]] std::optional<SourceEstimate> fuse_sources(Instant now, ClockTarget& target);
   [[nodiscard]] TimeState follow_reference(Instant now, const ClockRecord& record, bool has_locked);
   void describe_time(MonotonicTime now, const TimeResult& result,
-                     const std::optional<SourceEstimate>& source, TimeState& state);
+                     const std::optional<SourceEstimate>& source, bool has_locked,
+                     TimeState& state);
   void describe_route(Instant now, const Candidate& active, bool has_locked, TimeState& state);
 
   const NodeConfig& config_;
@@ -127,6 +128,7 @@ class ParentFollower {
   ChainLease lease_;
   GrandmasterData grandmaster_;
   OscillatorTime served_lease_expiry_ = OscillatorTime::min();
+  MonotonicTime centering_start_ = MonotonicTime::min();
   ClockIdentity last_parent_ = 0;
   std::uint32_t branch_ = 0;  ///< Of the last active parent, whose error a holdover keeps.
   std::uint64_t parent_change_count_ = 0;

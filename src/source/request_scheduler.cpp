@@ -26,6 +26,10 @@ constexpr double kMaxRateHz = 128;
 constexpr Duration kClientNeedLifetime = 3s;
 /// After this time at the full rate, a link's rate interval is limited by the oscillators' drift.
 constexpr Duration kAcquisitionDuration = 60s;
+/// A relay's first estimates are what its whole subtree steps to, and a burst can end its samples
+/// after a second. So it measures each link this much faster while the estimator acquires it.
+constexpr double kYoungLinkRateFactor = 8;
+constexpr Duration kYoungLinkAge = 12s;
 
 /// A higher rate would shorten a survey, which would then fit into a shorter queue.
 double compute_max_rate(const FloorSurvey* survey) {
@@ -94,12 +98,9 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
          (has_working_parent || session.get_service().get_grant_age(now) > kTrialDuration));
     double rate_hz = is_primary ? controller_.get_rate_hz(config_.rate_hz)
                                 : compute_standby_rate(*source, primary);
-    // The server has reserved the base rate for a standby.
     const bool is_needed = !is_primary && source->is_answering() && needed_standby_count-- > 0;
-    if (is_destination || is_needed || is_acquiring(now, *source)) {
-      rate_hz =
-          std::max(rate_hz, std::min(config_.rate_hz, get_base_rate_hz({.is_relay = is_relay})));
-    }
+    rate_hz =
+        std::max(rate_hz, compute_acquisition_rate(now, *source, is_destination || is_needed));
     rate_hz = std::max(
         rate_hz, compute_survey_rate(*source, is_primary || !primary.is_within_budget(), is_relay));
     if (is_primary && !follows_reference) rate_hz = std::max(rate_hz, compute_proof_rate(primary));
@@ -133,7 +134,10 @@ void RequestScheduler::send_replacements(MonotonicTime now) {
 void RequestScheduler::record_clock(Instant now, const ClockRecord& record) {
   is_locked_ = now.oscillator < record.lock_expiry;
   if (is_locked_) lock_time_ = now.monotonic;
-  if (!record.has_locked) return;
+  if (!record.has_locked) {
+    free_running_time_ = now.monotonic;
+    return;
+  }
   // A slew yields to the frequency limit, so it does not count.
   const double frequency_bound_ppb =
       record.max_wander_ppb < kMaxTransmitFrequencyPpb
@@ -182,6 +186,20 @@ bool RequestScheduler::is_acquiring(MonotonicTime now, const Candidate& source) 
   const ParentService& service = source.get_session().get_service();
   return !is_locked_ && (now < lock_time_ + kAcquisitionDuration ||
                          service.get_grant_age(now) < kAcquisitionDuration);
+}
+
+double RequestScheduler::compute_acquisition_rate(MonotonicTime now, const Candidate& source,
+                                                  bool needs_base_rate) const {
+  const bool is_relay = config_.role == Role::kRelay;
+  // The server has reserved the base rate for a standby.
+  const double rate_hz = std::min(config_.rate_hz, get_base_rate_hz({.is_relay = is_relay}));
+  const ParentService& service = source.get_session().get_service();
+  // A third party would deny a rate that it does not offer, and a survey sets its own rate.
+  if (is_relay && now < free_running_time_ + kYoungLinkAge &&
+      service.get_grant_age(now) < kYoungLinkAge && !has_survey(source) &&
+      (source.is_link_only() || (source.is_answering() && !source.get_reply().is_third_party)))
+    return std::min(kYoungLinkRateFactor * rate_hz, kMaxRateHz);
+  return needs_base_rate || is_acquiring(now, source) ? rate_hz : 0;
 }
 
 double RequestScheduler::compute_standby_rate(const Candidate& standby,

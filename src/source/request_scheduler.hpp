@@ -38,6 +38,9 @@ class RequestScheduler {
   [[nodiscard]] double compute_standby_rate(const Candidate& standby,
                                             const Candidate& primary) const;
   [[nodiscard]] bool is_acquiring(MonotonicTime now, const Candidate& source) const;
+  /// Returns the least rate while the link is being learned, or else 0.
+  [[nodiscard]] double compute_acquisition_rate(MonotonicTime now, const Candidate& source,
+                                                bool needs_base_rate) const;
   void probe_standbys(MonotonicTime now, const Candidate& primary);
 
   const NodeConfig& config_;
@@ -45,7 +48,8 @@ class RequestScheduler {
   double max_rate_hz_ = 0;
   bool is_locked_ = false;
   bool needs_standbys_ = false;
-  MonotonicTime lock_time_ = MonotonicTime::min();  ///< Of the last decision with a lock.
+  MonotonicTime lock_time_ = MonotonicTime::min();          ///< Of the last decision with a lock.
+  MonotonicTime free_running_time_ = MonotonicTime::min();  ///< Of the last one without a time.
   RateController controller_;
   std::optional<double> need_ratio_;  ///< The peak of the published clock since the last update.
   MonotonicTime client_need_time_ = MonotonicTime::min();

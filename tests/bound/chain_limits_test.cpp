@@ -34,15 +34,20 @@ link.fibre.declared = { max_asymmetry_ns = 300, min_round_trip_ns = 50000 }
 void expect_bound_is_reached(const std::string& settings, double max_offset_ppb = 501,
                              double max_slack_ns = 10) {
   for (const int sign : {-1, 1}) {
-    const Scenario scenario = parse_scenario(fmt::format(
+    Scenario scenario = parse_scenario(fmt::format(
         "{}\n{}oscillator.reference.phase_offset_ns = {}\nlink.fibre.asymmetry_ns = {}\n"
         "oscillator.reference.declared.max_offset_ppb = {}\n",
         settings, kChain, sign * -400, sign * 300, max_offset_ppb));
-    EXPECT_TRUE(find_broken_limits(scenario).empty());
-    const CheckResult result = simulate_scenario(scenario);
-    EXPECT_FALSE(result.has_violations());
-    EXPECT_TRUE(result.metrics.all_locked_s);
-    EXPECT_LT(result.metrics.min_bound_slack_ns.value_or(Extremum{HUGE_VAL}).value, max_slack_ns);
+    // The slack includes the drift since the last exchange, which is short with few seeds.
+    double slack_ns = HUGE_VAL;
+    for (scenario.seed = 1; scenario.seed <= 32 && slack_ns >= max_slack_ns; ++scenario.seed) {
+      EXPECT_TRUE(find_broken_limits(scenario).empty());
+      const CheckResult result = simulate_scenario(scenario);
+      EXPECT_FALSE(result.has_violations());
+      EXPECT_TRUE(result.metrics.all_locked_s);
+      slack_ns = std::min(slack_ns, result.metrics.min_bound_slack_ns.value().value);
+    }
+    EXPECT_LT(slack_ns, max_slack_ns);
   }
 }
 

@@ -54,6 +54,9 @@ TEST(FalseEdits, ExcuseNoClientThatGotNoReplyMeanwhile) {
   Scenario scenario =
       make_scenario(-490, "{ at_s = 30, action = 'partition', nodes = ['radio-0'] }", 35);
   scenario.link_classes.front().asymmetry_ns = {20000, 20000};
+  // Their link would expose that asymmetry, and a dispute could precede the radio's lock.
+  for (const NodeIndex relay : {kFirstRelayNode, kSecondRelayNode})
+    scenario.nodes[relay].parents.pop_back();
   ScenarioTime last_time{};
   for (const Failure& failure : simulate_scenario(scenario).wrong_reads) {
     if (scenario.nodes[failure.node].name == "radio-0")

@@ -21,3 +21,10 @@ def test_radio_locks_between_opposite_queues(tmp_path):
     assert report["all_locked_s"] < 90, "the queues end at 80 s"
     if report["all_locked_s"] > 55:
         pytest.xfail("a first lock needs one source that is narrow at both ends")
+
+
+def test_first_locks_after_a_power_cut_are_accurate(tmp_path):
+    scenario = "disasters/power-cut-beside-locked-relays.toml"
+    report = simulate_scenario(scenario, tmp_path, thread_count=2)
+    assert report["final_unlocked_count"] == 0
+    assert report["max_abs_error_ns"] <= 170

@@ -1,0 +1,47 @@
+# The error of a first lock
+
+Figures are `simulate` unless they say `run`.
+
+## Problem
+
+In the [live run of 300,000 radios](nation-live.md), `radio-c-7-638-2` was 732 ns off 4.6 s after its power returned. The run was void, but the fault is the product's:
+with 10,800 radios and the same seed, `radio-c-7-638-0` was 328 ns off at 233.8 s. Earlier tests of accuracy began after a warm-up, and never saw a first lock.
+
+A temporary trace gave each decision's estimate, each source's estimate and their true errors. It showed four causes. A locked clock then removes such an error at only 10 to 38 ppb.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The step took a held estimate. It came from the first few packets, had drifted on their rate, and the handover ignores an offset within three deviations | An estimate of -397 ns beside sources at -108, 46 and -58 ns | Before the first lock, steering restarts from each source that is about as good |
+| Centering moved a radio that its frequency bound muted anyway | By reading: the move ends at 1,100 ns less four deviations, or 716 ns for a link in a burst, which fits the 732 ns. The slew toward the middle of the rates added 25 ns in 3 s | No centering for 30 s after the first lock |
+| A relay that has had one or two seconds of clear packets serves an estimate up to 250 ns off, and its clients see only their own link's deviation | A radio at -253 ns with a deviation of 11 ns | A relay measures at 128 Hz for its first 12 s |
+| The step took one path's whole asymmetry, because the other voters had not passed their frequency checks yet | -181 ns, and -78 ns at the next decision | A voter has a weight in the first step |
+
+## What each change gains
+
+| Worst radio, ns | 6,166 radios boot below locked relays | 70% of the relays boot too, 1,900 radios, seeds 1 to 6 |
+|---|---|---|
+| Before | 383 | |
+| Steering restarts | 188 | |
+| And no early centering | | 136 to 233 |
+| And 128 Hz for 12 s | | 146 to 184 |
+| And the voters' weights | | 125 to 138 |
+
+nation with 10,800 radios, whose third region boots at 35 s, and in which hundreds of relays then pause for 3 or 7 s, gives 157 ns.
+The 191 ns before the live power cut was not reproduced; it began while hosts stalled.
+
+| Rejected | Why |
+|---|---|
+| 128 Hz only until the relay's lock | No gain: 138 to 203 ns against 141 to 191 with 650 radios. The burst that matters can begin just after the lock |
+| 64 Hz for 12 s | 153 to 238 ns against 137 to 163 |
+| 128 Hz after every loss of lock | A resumed relay then asked for 5.4 times its rate, and it has a time to hold |
+| Restarting from every source | A relay stepped to 179 ns, on a source with a deviation of 17 µs |
+| A later first lock | It needs the parent's deviation on the wire, or costs every start seconds |
+
+## Tests that held for one packet timing
+
+| Test | Finding | Now |
+|---|---|---|
+| `ChainLimitsTest` | The least slack is 10 to 13 ns by seed, before and after | Some seed must come within the same limit, and none may violate |
+| `FalseEdits.ExcuseNoClientThatGotNoReplyMeanwhile` | The radio locked only if it beat a dispute between its relays: 4 of 6 seeds before | The relays have no link to each other |
+| cold-front's `transmit_ratio` | Seeds 1 to 4: 0.851, 1, 0.820 and 0.819 before; 0.834, 1, 0.811 and 0.827 after | The same limit, on their mean |
+| `late-step-detection-in-burst` | 1 of 12 seeds showed the bug before, and none of 13 after | Another step in the same burst |
