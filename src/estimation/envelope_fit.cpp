@@ -1,7 +1,6 @@
 #include "estimation/envelope_fit.hpp"
 
 #include <cmath>
-#include <functional>
 #include <limits>
 
 namespace synctree::estimation {
@@ -46,7 +45,43 @@ struct Tangent {
   }
 };
 
-Tangent compute_tangent(const Window& window, Trend trend, PerDirection<double> weights,
+using Hull = boost::container::static_vector<DelaySample, kMaxWindowSize>;
+
+/// Returns the samples that can be the lowest at some rate: the lower convex hull, and those that
+/// rounding could put below it.
+Hull find_lower_hull(const Window& window, Direction direction, Trend trend) {
+  trend.rate_ppb = 0;
+  Hull hull;
+  std::array<double, kMaxWindowSize> delays_ns{};
+  for (const DelaySample sample : window[direction]) {
+    const double delay_ns = trend.detrend_delay(direction, sample);
+    for (std::size_t size = hull.size(); size >= 2; --size) {
+      const double before_s = hull[size - 1].time_s - hull[size - 2].time_s;
+      const double after_s = sample.time_s - hull[size - 1].time_s;
+      if ((delays_ns[size - 1] - kRoundingError) * (before_s + after_s) <=
+          delays_ns[size - 2] * after_s + delay_ns * before_s) {
+        break;
+      }
+      hull.pop_back();
+    }
+    delays_ns[hull.size()] = delay_ns;
+    hull.push_back(sample);
+  }
+  return hull;
+}
+
+/// Holds the lower hulls of the directions of a window that have a weight.
+struct WindowHulls {
+  WindowHulls(const Window& window, const Trend& trend, PerDirection<double> weights = {1, 1}) {
+    for (const Direction direction : kDirections) {
+      if (weights[direction] != 0) hulls[direction] = find_lower_hull(window, direction, trend);
+    }
+  }
+
+  PerDirection<Hull> hulls;
+};
+
+Tangent compute_tangent(const WindowHulls& window, Trend trend, PerDirection<double> weights,
                         double midpoint_s, double rate_ppb) {
   Tangent tangent;
   trend.rate_ppb = rate_ppb;
@@ -54,7 +89,7 @@ Tangent compute_tangent(const Window& window, Trend trend, PerDirection<double> 
     if (weights[direction] == 0) continue;
     double lowest_ns = kInfinity;
     DelaySample support;
-    for (const DelaySample sample : window[direction]) {
+    for (const DelaySample sample : window.hulls[direction]) {
       const double delay_ns = trend.detrend_delay(direction, sample);
       if (delay_ns < lowest_ns) {
         lowest_ns = delay_ns;
@@ -72,8 +107,9 @@ Tangent compute_tangent(const Window& window, Trend trend, PerDirection<double> 
 // Returns the rate that maximises the weighted sum of both envelopes at the window's midpoint: the
 // maximum likelihood for exponential queueing with means 1 / `weights`.
 // The cutting-plane method: the next rate is where the tangents on both sides of the maximum meet.
-double fit_rate(const Window& window, const Trend& trend, PerDirection<double> weights) {
-  const auto samples = window[weights[kUpstream] > weights[kDownstream] ? kUpstream : kDownstream];
+double fit_rate(const WindowHulls& window, const Trend& trend, PerDirection<double> weights) {
+  const Hull& samples =
+      window.hulls[weights[kUpstream] > weights[kDownstream] ? kUpstream : kDownstream];
   const double midpoint_s = (samples.front().time_s + samples.back().time_s) / 2;
   Tangent rising = compute_tangent(window, trend, weights, midpoint_s, -kMaxRatePpb);
   Tangent falling = compute_tangent(window, trend, weights, midpoint_s, kMaxRatePpb);
@@ -89,12 +125,10 @@ double fit_rate(const Window& window, const Trend& trend, PerDirection<double> w
 }
 
 /// Returns the typical queueing in the first of the `sorted` delays; infinity if they are too few.
-template <typename Projection = std::identity>
-double estimate_queueing_ns(const auto& sorted, double noise_ns, Projection get_delay = {}) {
+double estimate_queueing_ns(const auto& sorted, double noise_ns) {
   double sigma_ns = kInfinity;
   for (std::size_t rank = kMinRank; rank <= sorted.size(); ++rank) {
-    const double spread_ns =
-        std::invoke(get_delay, sorted[rank - 1]) - std::invoke(get_delay, sorted[0]);
+    const double spread_ns = sorted[rank - 1] - sorted[0];
     sigma_ns = std::min(sigma_ns,
                         kSpreadFactors[rank] * std::max(spread_ns, kResolutionFraction * noise_ns));
   }
@@ -121,20 +155,30 @@ EnvelopePair fit_envelopes(const Window& window, const Trend& trend, double nois
 Envelope fit_envelope(const Window& window, Direction direction, const Trend& trend,
                       double noise_ns) {
   const auto samples = window[direction];
-  std::array<DelaySample, kMaxWindowSize> sorted;
-  auto* const end = std::ranges::transform(samples, sorted.data(), [&](DelaySample sample) {
-                      return DelaySample{sample.time_s, trend.detrend_delay(direction, sample)};
-                    }).out;
-  const std::size_t max_rank = std::min(samples.size(), kMaxRank);
-  std::ranges::partial_sort(sorted.data(), sorted.data() + max_rank, end, {},
-                            &DelaySample::delay_ns);
+  std::array<double, kMaxWindowSize> delays_ns{};
+  std::array<double, kMaxRank> sorted_ns{};
+  sorted_ns.fill(kInfinity);
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    // An insertion without branches, because random delays mispredict those of a sort.
+    double delay_ns = delays_ns[index] = trend.detrend_delay(direction, samples[index]);
+    for (double& lower_ns : sorted_ns) {
+      const double higher_ns = std::max(lower_ns, delay_ns);
+      lower_ns = std::min(lower_ns, delay_ns);
+      delay_ns = higher_ns;
+    }
+  }
 
-  const auto [first, last] =
-      std::ranges::minmax(std::span(sorted).first(kMinWindowSize), {}, &DelaySample::time_s);
-  return {trend,
-          sorted[0].delay_ns,
-          estimate_queueing_ns(std::span(sorted).first(max_rank), noise_ns, &DelaySample::delay_ns),
-          {first.time_s, last.time_s}};
+  const double limit_ns = sorted_ns[kMinWindowSize - 1];
+  auto tie_count = std::ranges::count(std::span(sorted_ns).first(kMinWindowSize), limit_ns);
+  Interval support_s{kInfinity, -kInfinity};
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    if (delays_ns[index] > limit_ns || (delays_ns[index] == limit_ns && tie_count-- <= 0)) continue;
+    support_s = {std::min(support_s.low, samples[index].time_s),
+                 std::max(support_s.high, samples[index].time_s)};
+  }
+  const std::size_t max_rank = std::min(samples.size(), kMaxRank);
+  return {trend, sorted_ns[0], estimate_queueing_ns(std::span(sorted_ns).first(max_rank), noise_ns),
+          support_s};
 }
 
 // A ramp that starts in the newer half of a window needs a shorter one.
@@ -147,7 +191,7 @@ std::optional<Envelope> fit_ramp(const Window& window, Direction direction,
   for (auto& samples = recent[direction]; samples.size() >= kMinWindowSize;
        samples = samples.last(samples.size() / 2)) {
     Trend trend = envelope.trend;
-    trend.rate_ppb = fit_rate(recent, trend, weights);
+    trend.rate_ppb = fit_rate({recent, trend, weights}, trend, weights);
     const Envelope ramp = fit_envelope(recent, direction, trend, noise_ns);
     // A line across a step is sharper too, but has few samples near it.
     const double interval_s = (samples.back().time_s - samples.front().time_s) / samples.size();
@@ -159,15 +203,16 @@ std::optional<Envelope> fit_ramp(const Window& window, Direction direction,
 }
 
 EnvelopePair fit_widest_envelopes(const Window& window, Trend trend, double noise_ns) {
-  trend.rate_ppb = fit_rate(window, trend, {1, 1});
+  trend.rate_ppb = fit_rate({window, trend}, trend, {1, 1});
   return fit_envelopes(window, trend, noise_ns);
 }
 
 EnvelopePair fit_likeliest_envelopes(const Window& window, double time_s, Interval rate_range_ppb,
                                      double noise_ns) {
+  const WindowHulls hulls(window, {time_s});
   const auto fit_with_weights = [&](PerDirection<double> weights) {
-    return fit_envelopes(
-        window, {time_s, rate_range_ppb.clamp(fit_rate(window, {time_s}, weights))}, noise_ns);
+    return fit_envelopes(window, {time_s, rate_range_ppb.clamp(fit_rate(hulls, {time_s}, weights))},
+                         noise_ns);
   };
   const EnvelopePair widest = fit_with_weights({1, 1});
   const EnvelopePair weighted =
