@@ -25,7 +25,9 @@ Device* create_device() try {
 }
 
 /// Holds the program back until the scenario starts.
-[[gnu::constructor]] void initialize_device() { static_cast<void>(get_device()); }
+[[gnu::constructor]] void initialize_device() {
+  if (std::getenv(kLateStartVariable) == nullptr) static_cast<void>(get_device());
+}
 
 }  // namespace
 

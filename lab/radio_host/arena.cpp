@@ -12,7 +12,7 @@ namespace synctree::lab {
 namespace {
 
 constexpr std::size_t kHugePageSize = 2 << 20;
-/// A radio with three proven links uses 44 KB.
+/// A radio with three proven links uses 57 KB.
 constexpr std::size_t kArenaSize = 64 << 10;
 
 using ArenaBytes = std::array<std::byte, kArenaSize>;
@@ -45,8 +45,12 @@ Arena::Arena(std::size_t size)
     : used_end_(reinterpret_cast<const std::byte*>(this + 1)),
       allocator_(size - sizeof(Arena), 0) {}
 
+void Arena::reserve_arenas(std::size_t count) {
+  ::madvise(&arena_memory, sizeof arena_memory, MADV_HUGEPAGE);
+  ::madvise(&arena_memory, std::min(count, kMaxRadiosPerHost) * kArenaSize, MADV_POPULATE_WRITE);
+}
+
 Arena& Arena::create_arena() {
-  if (arena_count == 0) ::madvise(&arena_memory, sizeof arena_memory, MADV_HUGEPAGE);
   ArenaBytes& bytes = arena_memory.at(arena_count++);
   return *new (&bytes) Arena(bytes.size());
 }

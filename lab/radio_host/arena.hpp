@@ -21,6 +21,8 @@ class alignas(std::max_align_t) Arena {
     ~Scope();
   };
 
+  /// Makes the memory of the first `count` arenas resident, on huge pages.
+  static void reserve_arenas(std::size_t count);
   /// Throws `std::out_of_range` after `kMaxRadiosPerHost` calls.
   [[nodiscard]] static Arena& create_arena();
 

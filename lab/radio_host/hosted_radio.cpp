@@ -20,17 +20,24 @@ std::unique_ptr<ReportService> HostedRadio::State::create_report_service(DaemonC
 }
 
 HostedRadio::HostedRadio(const EventLoop& host_loop, DaemonConfig config, bool sends_reports) {
+  config.runtime.shares_page_mirror = false;
   if (sends_reports) config_ = std::make_unique<DaemonConfig>(config);
   const Arena::Scope scope(*arena_);
   state_ = std::make_unique<State>(host_loop, config_ ? *config_ : config, sends_reports);
-  page_ = &state_->runtime.get_page_writer().get_page();
+  const PageWriter& writer = state_->runtime.get_page_writer();
+  pages_ = {&writer.get_page(), &writer.get_mapped_page()};
 }
 
 void HostedRadio::dispatch_timers(MonotonicTime now) {
   // Every tick checks the page for an oscillator reset, which reads these parts.
-  prefetch_object(page_->forecasts);
-  prefetch_object(page_->reset_detector);
-  prefetch_bytes(std::as_bytes(std::span(&page_->adjustments, 1)).first(2 * kCacheLineSize));
+  for (const ClockPage* page : pages_) {
+    prefetch_bytes(std::as_bytes(std::span(page, 1)).first(kCacheLineSize));
+    prefetch_object(page->forecasts);
+    prefetch_object(page->reset_detector);
+    prefetch_object(page->lost_clock);
+    prefetch_object(page->realtime_offset);
+    prefetch_bytes(std::as_bytes(std::span(&page->adjustments, 1)).first(2 * kCacheLineSize));
+  }
   prefetch_bytes(used_bytes_);
   const Arena::Scope scope(*arena_);
   state_->loop.dispatch_timers(now);

@@ -34,7 +34,7 @@ class HostedRadio {
   // Copies, because a read of the arena between two ticks is a cache and TLB miss.
   MonotonicTime next_deadline_ = MonotonicTime::min();
   std::span<const std::byte> used_bytes_ = arena_->get_used_bytes();
-  const ClockPage* page_ = nullptr;
+  std::array<const ClockPage*, 2> pages_{};  ///< The writer's copy, and the file's page.
 };
 
 }  // namespace synctree::lab

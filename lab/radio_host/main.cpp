@@ -1,10 +1,13 @@
-// Runs many radios in one event loop, on the daemon's node and socket code. Each line of standard
-// input is the path of a synctreed configuration, and starts that radio.
+// Runs many radios in one event loop, on the daemon's node and socket code. The arguments are the
+// paths of their synctreed configurations. Each line of standard input is one, and starts that
+// radio.
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <array>
 #include <list>
+#include <map>
 #include <vector>
 
 #include "daemon/config/daemon_config.hpp"
@@ -22,7 +25,19 @@ constexpr double kMinTickRateHz = 16;
 
 class RadioHost {
  public:
-  explicit RadioHost(bool sends_reports) : sends_reports_(sends_reports) {}
+  /// Reads no clock, so that it runs before the scenario starts, and not in its busiest second.
+  explicit RadioHost(std::span<char*> arguments) {
+    for (const std::string path : arguments) {
+      if (path == kSendReportsOption) {
+        sends_reports_ = true;
+      } else {
+        configs_.emplace(path, load_config(path));
+      }
+    }
+    if (!configs_.empty() && !configs_.begin()->second.metrics_endpoint) {
+      Arena::reserve_arenas(configs_.size());
+    }
+  }
 
   /// Returns at the end of standard input.
   void run_radios() {
@@ -42,7 +57,7 @@ class RadioHost {
         continue;
       }
       const std::string path = std::exchange(partial_line_, {});
-      if (const DaemonConfig config = load_config(path); config.metrics_endpoint) {
+      if (const DaemonConfig& config = configs_.at(path); config.metrics_endpoint) {
         daemons_.emplace_back(loop_, path);
       } else {
         loop_.set_min_wake_interval(
@@ -63,7 +78,8 @@ class RadioHost {
     timer_.set_deadline(next_deadline);
   }
 
-  bool sends_reports_;
+  bool sends_reports_ = false;
+  std::map<std::string, DaemonConfig> configs_;
   EventLoop loop_;
   Timer timer_{loop_, [this] { run_due_radios(); }};
   std::vector<HostedRadio> radios_;
@@ -82,10 +98,14 @@ void raise_descriptor_limit() {
 }  // namespace
 }  // namespace synctree::lab
 
+// A page file reserves 128 KiB against a full file system, which is 4 GB for 30,000 radios.
+extern "C" int fallocate(int /*descriptor*/, int /*mode*/, off_t /*offset*/, off_t /*size*/) {
+  return 0;
+}
+
 int main(int argument_count, char** arguments) try {
   synctree::lab::raise_descriptor_limit();
-  synctree::lab::RadioHost(argument_count > 1 && arguments[1] == synctree::lab::kSendReportsOption)
-      .run_radios();
+  synctree::lab::RadioHost(std::span(arguments, argument_count).subspan(1)).run_radios();
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {
   fmt::print(stderr, "synctree-radio-host: {}\n", error.what());

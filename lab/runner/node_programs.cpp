@@ -94,6 +94,10 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
     if (process.is_radio_host) {
       command.arguments = {prefix / kRadioHostPath};
       if (!servers.metrics_endpoints.empty()) command.arguments.emplace_back(kSendReportsOption);
+      for (const NodeIndex node : process.nodes) {
+        command.arguments.push_back(directory.get_node_directory(node) / kConfigFileName);
+      }
+      command.environment.push_back(fmt::format("{}=1", kLateStartVariable));
     }
     const bool is_steered = scenario.has_steered_phc(process.nodes.front());
     programs.push_back({std::move(process), std::move(command),

@@ -18,6 +18,8 @@ inline constexpr const char* kStatePathVariable = "SYNCTREE_LAB_STATE";
 /// The index of the first node of the process. A process without it is an observer: it may read
 /// every node's PHC, and its CLOCK_TAI is true time.
 inline constexpr const char* kPrimaryNodeVariable = "SYNCTREE_LAB_NODE";
+/// If set, the program waits for the start at its first use of the device, and not before `main`.
+inline constexpr const char* kLateStartVariable = "SYNCTREE_LAB_LATE_START";
 /// A process of a node that has this variable may adjust that node's CLOCK_REALTIME separately from
 /// its PHC. One process at a time may do so.
 inline constexpr const char* kSystemSteeringVariable = "SYNCTREE_LAB_STEER_SYSTEM_CLOCK";

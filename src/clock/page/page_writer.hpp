@@ -50,6 +50,8 @@ class PageWriter final : public ClockPublisher {
   }
   /// Returns the writer's own copy of the page.
   [[nodiscard]] const ClockPage& get_page() const { return *backup_; }
+  /// The file's page, which others can overwrite. Use it only to prefetch.
+  [[nodiscard]] const ClockPage& get_mapped_page() const { return *page_; }
 
   /// Replaces the `NeighborSection`. A file without one gets none for empty `records`.
   void store_neighbors(std::span<const std::byte> records) {
