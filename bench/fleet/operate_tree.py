@@ -19,6 +19,9 @@ from pathlib import Path
 from typing import Any
 
 from synctree_fleet.installation import PREFIX, SYNCTREECTL
+from synctree_fleet.network_view import NetworkView
+from synctree_fleet.plan import load_plan
+from synctree_fleet.step import StepSelector
 
 SYNCTREE_FLEET = PREFIX / "bin/synctree-fleet"
 APPLY_SCRIPT = Path(__file__).resolve().with_name("apply_to_host.sh")
@@ -115,8 +118,11 @@ class Tree:
     def format_key_file(self, name: str) -> str:
         if self.classes.startswith(SHARED_KEY_SETTING):
             return (self.directory / "plan/configs/sa.cfg").read_text()
-        command = [str(SYNCTREE_FLEET), "keys", str(self.directory / "plan"), name]
-        return subprocess.check_output(command, text=True)
+        return self.selector.format_planned_key_file(self.selector.plan.inventory[name]) or ""
+
+    def runs_whole_plan(self) -> bool:
+        self.selector = StepSelector(NetworkView(load_plan(self.directory / "plan")), True)
+        return all(map(self.runs_plan, self.parents))
 
     def runs_plan(self, name: str) -> bool:
         """Compares the files and the daemon's status with the plan, without the digests."""
@@ -160,7 +166,7 @@ class Tree:
         was_killed = process.wait() == -signal.SIGKILL
         status = self.start_apply(self.command).wait()
         duration_s = time.monotonic() - start_s
-        false_count += status != int(not has_digests) or not all(map(self.runs_plan, self.parents))
+        false_count += status != int(not has_digests) or not self.runs_whole_plan()
         self.wait_for_redundancy()
         return {
             "duration_s": round(duration_s, 1),
@@ -202,9 +208,7 @@ class Tree:
                 result = {"lock_loss_count": self.count_lock_losses() - loss_count}
         self.wait_for_redundancy()
         status = self.start_apply(self.command).wait()
-        return result | {
-            "false_status_count": int(status != 0 or not all(map(self.runs_plan, self.parents)))
-        }
+        return result | {"false_status_count": int(status != 0 or not self.runs_whole_plan())}
 
 
 def main() -> int:

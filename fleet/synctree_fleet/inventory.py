@@ -6,7 +6,7 @@ import io
 import itertools
 import operator
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -14,6 +14,7 @@ from typing import Any
 from .addresses import MAC_ADDRESS_PATTERN, parse_address, parse_mac_address
 from .classes import Classes
 from .files import InputError
+from .neighbors import iterate_neighbor_errors
 from .settings import ROLES, NodeSettings, resolve_settings
 
 REQUIRED_COLUMNS = ("name", "role", "address", "parents", "oscillator", "link")
@@ -28,9 +29,10 @@ OPTIONAL_COLUMNS = (
     "max_round_trip_change_ns",
     "third_party",
     "parent_interface",
+    "neighbors",
 )
 COLUMNS = REQUIRED_COLUMNS + OPTIONAL_COLUMNS
-OWN_COLUMNS = ("name", "address", "management_address", "parents")
+OWN_COLUMNS = ("name", "address", "management_address", "parents", "neighbors")
 SHARED_COLUMNS = tuple(column for column in COLUMNS if column not in OWN_COLUMNS)
 ADDRESS_PATTERN = re.compile(r"(\d+\.){3}\d+|[0-9a-f]{4}:[0-9a-f:]+")
 # The lab's rule. It also makes a name safe as a file name, and in TOML without escapes.
@@ -66,6 +68,7 @@ class Node:
     settings: NodeSettings
     # Equal for nodes to whose bound a link of one class to one parent adds the same.
     class_key: object
+    neighbors: Sequence[str] = ()  # Those that its own row names.
 
     def get_link(self, parent: "Node") -> str:
         return self.links[self.parents.index(parent.name)]
@@ -273,7 +276,7 @@ class RowParser:
         cells += [""] * max(1, self.column_count + 1 - cell_count)
         if cell_count > self.column_count and any(cells[self.column_count :]):
             raise ValueError(f"the row has {cell_count} cells, and the header {self.column_count}")
-        name, address, management_address, parents_text = self.get_own_cells(cells)
+        name, address, management_address, parents_text, neighbors = self.get_own_cells(cells)
         if not NAME_PATTERN.fullmatch(name):
             raise ValueError(
                 "name must be 1 to 64 ASCII letters, digits, '-', '_' or '.' and start with a "
@@ -287,6 +290,8 @@ class RowParser:
         if not (members := self.row_members.get(key)):
             members = self.row_members[key] = self.parse_members(*key)
         node = Node(line_number, name, address, management_address, *members)
+        if neighbors:
+            node.neighbors = neighbors.split()
         if node.parent_interface:
             node.address = parse_mac_address(address)
         elif node.third_party and MAC_ADDRESS_PATTERN.fullmatch(address.lower()):
@@ -358,6 +363,7 @@ def parse_inventory(text: str, path: Path, classes: Classes) -> Inventory:
                 valid_keys.add(key)
         except ValueError as error:
             errors.append((node.line_number, str(error)))
+    errors += iterate_neighbor_errors(inventory, rejected_names)
     if errors:
         lines = [f"{path}:{line_number}: {cause}" for line_number, cause in sorted(errors)]
         if len(lines) > MAX_REPORTED_ERROR_COUNT:

@@ -75,6 +75,8 @@ class KeyPlan:
         for key in format_keys(keys.keys).split():
             if key in links.root_secrets:
                 lines += links.iterate_key_lines(key, node.address, is_server, parents)
+                for table in config.get("neighbor", ()):
+                    lines.append(links.format_neighbor_line(key, node.address, table["address"]))
             else:
                 lines.append(" ".join(ring.key_lines[key].split()))
         if is_server:

@@ -64,6 +64,7 @@ def adopt_lab_addresses(plan: Plan, run_directory: Path) -> None:
         node.management_address = node.address
         links = node.links if len(set(node.links)) > 1 else node.links[:1]
         row = {"parents": " ".join(node.parents), "link": " ".join(links)}
+        row["neighbors"] = " ".join(node.neighbors)
         writer.writerow({column: row.get(column, getattr(node, column, "")) for column in COLUMNS})
     plan.inventory_text = text.getvalue()
     write_plan(plan)

@@ -82,6 +82,12 @@ class LinkKeyRing:
         secret = self.derive_server_secret(key, server_address)
         return expand_key(secret, b"synctree client" + self.encode_node(address))
 
+    def format_neighbor_line(self, key: Key, address: str, neighbor_address: str) -> str:
+        """No server can derive the key of two radios."""
+        info = b"".join(sorted(map(self.encode_node, (address, neighbor_address))))
+        secret = expand_key(bytes.fromhex(self.root_secrets[key]), b"synctree neighbors" + info)
+        return f"peer {neighbor_address} HEX:{secret.hex()}"
+
     def iterate_key_lines(
         self, key: Key, address: str, is_server: bool, parent_addresses: Iterable[str]
     ) -> Iterator[str]:

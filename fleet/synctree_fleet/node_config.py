@@ -24,6 +24,7 @@ SA_FILE_NAME = "sa.cfg"
 MAX_CONFIG_SIZE = 1 << 20  # The limit of synctreed.
 # More addresses are merged into prefixes, to stay within MAX_CONFIG_SIZE.
 MAX_LISTED_ADDRESS_COUNT = 20_000
+MAX_NEIGHBOR_NAME_SIZE = 63
 
 
 def list_networks(addresses: list[str]) -> list[str]:
@@ -61,6 +62,14 @@ class ConfigBuilder:
             table = merge_tables(build_grandmaster_keys(self.plan.classes, parent), table)
         return table
 
+    def build_neighbor_table(self, name: str) -> Table:
+        neighbor = self.plan.inventory[name]
+        table: Table = {"name": name} if len(name) <= MAX_NEIGHBOR_NAME_SIZE else {}
+        table["address"] = neighbor.address
+        if port := neighbor.settings.get_value("network", "port"):
+            table["port"] = port
+        return table
+
     def build_server_table(self, node: Node, extra_clients: dict[str, str]) -> Table:
         """`extra_clients` has the role of each further address to allow."""
         clients = [client for client in self.clients[node.name] if not client.parent_interface]
@@ -95,6 +104,8 @@ class ConfigBuilder:
         config["oscillator"] = classes.get_oscillator_limits(node)
         if node.parents:
             config["parent"] = list(parent_tables)
+        if names := self.plan.neighbor_names.get(node.name):
+            config["neighbor"] = list(map(self.build_neighbor_table, names))
         if node.role == "grandmaster":
             error_ns = classes.get_reference_error_ns(node)
             config["reference"] = {"source": "lease", "max_error_ns": error_ns}

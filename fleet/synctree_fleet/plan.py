@@ -10,6 +10,7 @@ from .classes import Classes, load_classes
 from .commissioning_state import CommissioningState, load_state
 from .files import InputError, read_text_file
 from .inventory import Inventory, Node, parse_inventory
+from .neighbors import index_neighbors
 from .transaction import get_committed_path
 
 INVENTORY_NAME = "plan-inventory.csv"
@@ -50,6 +51,10 @@ class Plan:
         """All nodes, in the order of a snapshot."""
         radios = self.third_party_radios
         return self.inventory | radios if radios else self.inventory
+
+    @functools.cached_property
+    def neighbor_names(self) -> dict[str, list[str]]:
+        return index_neighbors(self.inventory)
 
     def list_daemon_names(self) -> list[str]:
         return [name for name, node in self.inventory.items() if not node.third_party]

@@ -42,7 +42,8 @@ def compare_rows(plan: Plan) -> Plan | None:
         del inventory[node.name]
     inventory |= {node.name: node for node in old_nodes}
     nodes = old_nodes + new_nodes
-    names = {name for node in nodes for name in (node.name, *node.parents)}
+    names = {name for node in nodes for name in (node.name, *node.parents, *node.neighbors)}
+    names.update(name for node in nodes for name in plan.neighbor_names.get(node.name, ()))
     if server_names := {node.name for node in nodes if node.role != "radio"}:
         names.update(
             name for name, node in inventory.items() if not server_names.isdisjoint(node.parents)

@@ -16,6 +16,7 @@ DERIVED_KEYS = {
     "role": "the column role",
     "limits_edit_time_ms": "the edits of the limits",
     "network.address": "the column address",
+    "neighbor": "the column neighbors",
     "parent.name": "the column parents",
     "parent.address": "the column parents",
     "parent.port": "the parent's network.port",

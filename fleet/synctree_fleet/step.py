@@ -114,6 +114,7 @@ class StepSelector:
         if not self.view.is_released_daemon(name):
             return set_edit_time(config, edit_time_ms)
         config.pop("monitor", None)
+        config.pop("neighbor", None)
         for table in config.get("parent", ()):
             remove_unreleased_path_keys(table)
         if "healthy_holdover_ns" in config.get("reference", ()):
@@ -188,6 +189,7 @@ class StepSelector:
     def list_peer_keys(self, node: Node, step: Step) -> dict[str, KeyState | None]:
         view = self.view
         names = [*view.list_parent_names(node.name), *view.list_client_names(node.name)]
+        names += self.plan.neighbor_names.get(node.name, ())
         names = [name for name in names if not view.inventory[name].third_party]
         peers = {name: self.get_running_keys(name) for name in names}
         # Nothing shows the keys of a peer that has left the plan.

@@ -6,6 +6,7 @@
 #include "lab/model/config_edits.hpp"
 #include "lab/model/frequency_reference.hpp"
 #include "lab/model/gnss_receiver.hpp"
+#include "lab/simulator/simulated_keys.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -201,6 +202,7 @@ void Host::stop_process(bool is_orderly) {
 
 NodeConfig Host::load_config() {
   NodeConfig config = make_edited_config(context_.scenario, node_, start_time_, time_);
+  use_link_keys(AddressPlan{}.make_endpoint(node_).address, config);
   declarations_ = make_declarations(config, context_.scenario.nodes[node_].name);
   const std::vector<ParentLink>& parents = context_.scenario.nodes[node_].parents;
   has_all_parents_ = config.parents.size() == parents.size();

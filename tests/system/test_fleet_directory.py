@@ -186,9 +186,11 @@ def test_plan_of_changed_rows_equals_a_complete_one(network, seed):
         address = rows[name][2] if name in rows and generator.random() < 0.7 else next(addresses)
         parents, links = generator.sample(servers, 2), generator.choices(["access", "fibre"], k=2)
         rows[name] = [name, role, address, " ".join(parents), "ocxo", " ".join(links), error_ns]
+        radios = [item for item in rows if item[0] == name[0] == "u" and item != name]
+        rows[name].append(" ".join(generator.sample(radios, min(len(radios), 1))))
 
     def format_inventory():
-        return "\n".join([f"{HEADER},gnss_error_ns", *map(",".join, rows.values())])
+        return "\n".join([f"{HEADER},gnss_error_ns,neighbors", *map(",".join, rows.values())])
 
     def read_comparable_files(directory):
         files = {
@@ -212,6 +214,8 @@ def test_plan_of_changed_rows_equals_a_complete_one(network, seed):
         draw_row(name)
         if name[0] == "u" and generator.random() < 0.3:
             del rows[name]
+            for row in rows.values():
+                row[7:] = [cell for cell in row[7:] if cell != name]
         (fleet.directory / "plan/configs/g1.toml").write_text("An edit by hand")
         (copy / "plan/plan-stamp").unlink()
         for directory in (fleet.directory, copy):

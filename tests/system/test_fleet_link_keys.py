@@ -77,11 +77,12 @@ class RingFleet:
         self.wait_for_links()
 
     def run_plan(self, names, *options):
-        rows = [HEADER]
+        rows = [f"{HEADER},neighbors"]
         for name in names:
             role = "radio" if "radio" in name else "relay" if PARENTS[name] else "grandmaster"
             parents = " ".join(PARENTS[name])
-            rows.append(f"{name},{role},{self.addresses[name]},{parents},host,loopback")
+            neighbors = "radio-b" if name == "radio-a" else ""
+            rows.append(f"{name},{role},{self.addresses[name]},{parents},host,loopback,{neighbors}")
         classes = CLASSES + (FAST_PATH_SETTINGS if self.network.uses_fast_path else "")
         run_plan(self.directory, "\n".join(rows), classes, 1, options)
 
@@ -109,6 +110,14 @@ class RingFleet:
         for name in names:
             wait_until(lambda: self.list_conditions(name) == {"usable"}, f"{name} has two parents")
             wait_until(lambda: self.get_status(name)["state"] == "locked", f"{name} locks")
+
+    def wait_for_neighbor(self):
+        def has_relative_bound():
+            command = [SYNCTREECTL, "--config", self.directory / "radio-b/synctreed.toml"]
+            output = run_command(*command, "neighbors", "--json", expected_status=None).stdout
+            return any(item["condition"] == "committed" for item in json.loads(output or "[]"))
+
+        wait_until(has_relative_bound, "radio-b has a bound to radio-a")
 
     def apply_plan(self):
         """Returns the nodes that got a command."""
@@ -172,6 +181,8 @@ def test_after_the_migration_no_node_can_sign_for_a_link_of_two_others(fleet):
         output = run_command(SYNCTREE_FLEET, "keys", fleet.directory / "plan", name).stdout
         assert output == fleet.read_key_file(name) and shared_secret.hex() not in output
     links = {frozenset((name, parent)) for name in PARENTS for parent in PARENTS[name]}
+    links.add(frozenset(("radio-a", "radio-b")))
+    fleet.wait_for_neighbor()
     for sender, receiver in itertools.permutations(PARENTS, 2):
         if {sender, receiver} in links:
             fleet.expect_rejection(sender, receiver, 1, [shared_secret])
@@ -197,19 +208,21 @@ def test_radio_without_its_current_keys_gets_no_time_and_stores_no_report(fleet,
     old_text = fleet.read_key_file("radio-b" if change == "other_keys" else "radio-a")
     if change == "revoked":
         fleet.run_plan(PARENTS, "--revoke-keys", "radio-a")
-        assert fleet.apply_plan() == {"east", "west", "radio-a"}
+        assert fleet.apply_plan() == {"east", "west", "radio-a", "radio-b"}
     elif change == "removed_and_added":
         fleet.run_plan([name for name in PARENTS if name != "radio-a"])
-        assert fleet.apply_plan() == {"east", "west"}
+        assert fleet.apply_plan() == {"east", "west", "radio-b"}
         # The relays' allowed_networks still has its address.
         wait_until(lambda: fleet.list_conditions("radio-a") == {"no_response"}, "it is rejected")
         fleet.run_plan(PARENTS)
-        assert fleet.apply_plan() == {"east", "west", "radio-a"}
+        assert fleet.apply_plan() == {"east", "west", "radio-a", "radio-b"}
     fleet.wait_for_links()
+    fleet.wait_for_neighbor()
     wait_until(lambda: address in fleet.fetch_report_ages_ms("east"), "radio-a reports")
 
     fleet.stop_daemon("radio-a")
-    key_path.write_text(old_text)
+    # The daemon refuses a file without a key for its neighbor.
+    key_path.write_text(old_text.replace(f" {address} ", f" {fleet.addresses['radio-b']} "))
     failure_count = fleet.get_status("east")["counters"]["authentication_failure_count"]
     fleet.start_daemon("radio-a")
     wait_until(lambda: address not in fleet.fetch_report_ages_ms("east"), "its report is stale")

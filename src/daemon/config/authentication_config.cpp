@@ -126,20 +126,24 @@ void read_peer_keys(const TomlTable& root, const KeyFile& keys, NodeConfig& node
 void check_link_keys(const TomlTable& table, const NodeConfig& node) {
   if (!node.port.authentication || !node.port.authentication->association.link_keys) return;
   const LinkKeys& links = *node.port.authentication->association.link_keys;
+  std::vector<IpAddress> addresses;
+  for (const ParentConfig& parent : node.parents) {
+    if (!parent.ethernet) addresses.push_back(parent.endpoint.address);
+  }
+  for (const NeighborConfig& neighbor : node.neighbors)
+    addresses.push_back(neighbor.endpoint.address);
   for (const LinkKey& key : links.keys) {
     if (node.role != Role::kRadio && key.server_secret.empty()) {
       table.throw_error("sa_file",
                         fmt::format("must have a server line for link_key {}", key.key_id));
     }
-    for (const ParentConfig& parent : node.parents) {
-      const IpAddress& address = parent.endpoint.address;
-      if (parent.ethernet || key.peer_secrets.contains(address) ||
+    for (const IpAddress& address : addresses) {
+      if (key.peer_secrets.contains(address) ||
           &node.port.select_authentication(address) != &node.port.authentication) {
         continue;
       }
-      table.throw_error("sa_file",
-                        fmt::format("must have a peer line for the parent {} in link_key {}",
-                                    format_address(address), key.key_id));
+      table.throw_error("sa_file", fmt::format("must have a peer line for {} in link_key {}",
+                                               format_address(address), key.key_id));
     }
   }
 }
