@@ -88,6 +88,25 @@ TEST(LinkKeys, DerivesOnceForAClientAndCachesNothingForAWrongSignature) {
   EXPECT_EQ(table.get_derivation_count(), 4);
 }
 
+TEST(LinkKeys, CacheKeepsEachKeyWhileItGrowsAndIsClearedAtItsLimit) {
+  LinkKeyTable table(std::make_shared<LinkKeys>(), make_server_key(1));
+  const auto compute_mac = [&](std::uint32_t index) {
+    DerivedSecret mac{};
+    table.find_signing_key(make_address(index))->compute_mac({}, mac);
+    return mac;
+  };
+  std::vector<DerivedSecret> macs;
+  for (std::uint32_t index = 0; index < LinkKeyTable::kMaxCachedCount; ++index)
+    macs.push_back(compute_mac(index));
+  for (std::uint32_t index = 0; index < macs.size(); ++index)
+    ASSERT_EQ(compute_mac(index), macs[index]);
+  EXPECT_EQ(table.get_derivation_count(), macs.size());
+  compute_mac(LinkKeyTable::kMaxCachedCount);
+  EXPECT_EQ(compute_mac(0), macs[0]);
+  EXPECT_EQ(table.get_derivation_count(), macs.size() + 2);
+  EXPECT_EQ(table.find_signing_key({}), nullptr);
+}
+
 TEST(LinkKeys, FileErrorNamesTheLineAndCause) {
   const std::string header = "[link_association]\nspp 0\nactive_key_id 7\n";
   const std::string key = header + "link_key 7 0123abcd\n";

@@ -13,6 +13,7 @@ namespace synctree {
 /// hashing an event message. See journal/fast-path.md.
 class HmacSha256 {
  public:
+  HmacSha256() = default;
   explicit HmacSha256(std::span<const std::uint8_t> secret);
 
   /// Computes the MAC of the concatenation of `parts`.
@@ -26,8 +27,8 @@ class HmacSha256 {
   [[nodiscard]] static State hash_key_block(std::span<const std::uint8_t> secret, std::uint8_t pad);
   static void restore_state(const State& state, SHA256_CTX& context);
 
-  State inner_;
-  State outer_;
+  State inner_{};
+  State outer_{};
 };
 
 }  // namespace synctree

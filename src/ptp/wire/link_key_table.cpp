@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <stdexcept>
 #include <string_view>
+#include <utility>
 
 #include "core/prefetch.hpp"
 #include "ptp/wire/byte_stream.hpp"
@@ -25,7 +26,7 @@ void check_kdf_call(bool succeeded) {
 LinkKeyTable::LinkKeyTable(std::shared_ptr<const LinkKeys> keys, const LinkKey& key)
     : keys_(std::move(keys)), context_(nullptr, EVP_KDF_CTX_free) {
   for (const auto& [address, secret] : key.peer_secrets)
-    peer_keys_.emplace_back(address, HmacSha256(secret));
+    peer_keys_.push_back({address, HmacSha256(secret)});
   if (key.server_secret.empty()) return;
   const std::unique_ptr<EVP_KDF, void (*)(EVP_KDF*)> algorithm(
       EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr), EVP_KDF_free);
@@ -42,15 +43,16 @@ LinkKeyTable::LinkKeyTable(std::shared_ptr<const LinkKeys> keys, const LinkKey& 
   check_kdf_call(context_ && EVP_KDF_CTX_set_params(context_.get(), parameters.data()) == 1);
   // No client knows the key of the unspecified address, so none can select colliding addresses.
   const auto words = std::bit_cast<std::array<std::uint64_t, 4>>(derive_client_secret({}));
-  client_keys_ = decltype(client_keys_)(0, AddressHash{{words[0]}});
+  hash_.seed = words[0];
+  client_keys_.resize(1);
   derivation_count_ = 0;
 }
 
 const HmacSha256* LinkKeyTable::find_signing_key(const IpAddress& peer) {
   if (const HmacSha256* key = find_peer_key(peer)) return key;
-  if (const auto entry = client_keys_.find(peer); entry != client_keys_.end())
-    return &entry->second;
-  return context_ ? &cache_client_key(peer, HmacSha256(derive_client_secret(peer))) : nullptr;
+  if (!can_derive_key(peer)) return nullptr;
+  if (const Entry& entry = find_slot(peer); entry.is_used()) return &entry.key;
+  return &cache_client_key(peer, HmacSha256(derive_client_secret(peer)));
 }
 
 DerivedSecret LinkKeyTable::derive_client_secret(const IpAddress& client) {
@@ -72,23 +74,38 @@ DerivedSecret LinkKeyTable::derive_client_secret(const IpAddress& client) {
 
 void LinkKeyTable::prefetch_keys(std::span<const Endpoint> sources) const {
   if (client_keys_.empty()) return;
-  for (const Endpoint& source : sources) {
-    const std::size_t bucket = client_keys_.bucket(source.address);
-    if (const auto entry = client_keys_.begin(bucket); entry != client_keys_.end(bucket))
-      prefetch_object(*entry);
+  for (const Endpoint& source : sources)
+    prefetch_object(client_keys_[compute_slot_index(source.address)]);
+}
+
+LinkKeyTable::Entry& LinkKeyTable::find_slot(const IpAddress& client) {
+  std::size_t index = compute_slot_index(client);
+  while (client_keys_[index].is_used() &&
+         to_address_number(client_keys_[index].address) != to_address_number(client)) {
+    index = (index + 1) & (client_keys_.size() - 1);
   }
+  return client_keys_[index];
 }
 
 const HmacSha256* LinkKeyTable::find_peer_key(const IpAddress& peer) const {
   for (const auto& [address, key] : peer_keys_) {
-    if (AddressEqual{}(address, peer)) return &key;
+    if (to_address_number(address) == to_address_number(peer)) return &key;
   }
   return nullptr;
 }
 
 const HmacSha256& LinkKeyTable::cache_client_key(const IpAddress& client, const HmacSha256& key) {
-  if (client_keys_.size() == kMaxCachedCount) client_keys_.clear();
-  return client_keys_.emplace(client, key).first->second;
+  if (client_count_ == kMaxCachedCount) {
+    std::ranges::fill(client_keys_, Entry{});
+    client_count_ = 0;
+  }
+  if (2 * ++client_count_ > client_keys_.size()) {
+    const auto entries = std::exchange(client_keys_, std::vector<Entry>(2 * client_keys_.size()));
+    for (const Entry& entry : entries) {
+      if (entry.is_used()) find_slot(entry.address) = entry;
+    }
+  }
+  return (find_slot(client) = {client, key}).key;
 }
 
 }  // namespace synctree

@@ -5,13 +5,12 @@
 
 #include <memory>
 #include <span>
-#include <unordered_map>
-#include <utility>
 #include <vector>
 
 #include "core/endpoint_hash.hpp"
 #include "ptp/wire/hmac_sha256.hpp"
 #include "ptp/wire/link_keys.hpp"
+#include "ptp/wire/network_match.hpp"
 
 namespace synctree {
 
@@ -33,9 +32,8 @@ class LinkKeyTable {
   /// have two. It derives at most one key, and caches that only if `is_valid` accepts it.
   [[nodiscard]] bool matches_key(const IpAddress& peer, const auto& is_valid) {
     if (const HmacSha256* key = find_peer_key(peer); key != nullptr && is_valid(*key)) return true;
-    if (const auto entry = client_keys_.find(peer); entry != client_keys_.end())
-      return is_valid(entry->second);
-    if (!context_) return false;
+    if (!can_derive_key(peer)) return false;
+    if (const Entry& entry = find_slot(peer); entry.is_used()) return is_valid(entry.key);
     const HmacSha256 key(derive_client_secret(peer));
     if (!is_valid(key)) return false;
     cache_client_key(peer, key);
@@ -50,24 +48,32 @@ class LinkKeyTable {
   [[nodiscard]] std::uint64_t get_derivation_count() const { return derivation_count_; }
 
  private:
-  struct AddressHash {
-    EndpointHash hash;
-    std::uint64_t operator()(const IpAddress& address) const noexcept { return hash({address}); }
-  };
-  /// GCC calls the library for the default comparison.
-  struct AddressEqual {
-    bool operator()(const IpAddress& left, const IpAddress& right) const {
-      return std::memcmp(left.data(), right.data(), sizeof(IpAddress)) == 0;
-    }
+  struct Entry {
+    IpAddress address{};  ///< Unspecified in an unused slot.
+    HmacSha256 key;
+
+    [[nodiscard]] bool is_used() const { return to_address_number(address) != 0; }
   };
 
+  [[nodiscard]] bool can_derive_key(const IpAddress& client) const {
+    return context_ && to_address_number(client) != 0;
+  }
+  [[nodiscard]] std::size_t compute_slot_index(const IpAddress& client) const {
+    return hash_({client}) & (client_keys_.size() - 1);
+  }
+  /// Returns the entry of `client`, or the unused slot for it.
+  [[nodiscard]] Entry& find_slot(const IpAddress& client);
   [[nodiscard]] const HmacSha256* find_peer_key(const IpAddress& peer) const;
   const HmacSha256& cache_client_key(const IpAddress& client, const HmacSha256& key);
 
   std::shared_ptr<const LinkKeys> keys_;
-  std::vector<std::pair<IpAddress, HmacSha256>> peer_keys_;
+  std::vector<Entry> peer_keys_;
   std::unique_ptr<EVP_KDF_CTX, void (*)(EVP_KDF_CTX*)> context_;  ///< Null without a secret.
-  std::unordered_map<IpAddress, HmacSha256, AddressHash, AddressEqual> client_keys_;
+  EndpointHash hash_;
+  /// Open addressing, so that a prefetch needs no earlier load. The size is a power of two, and at
+  /// least twice `client_count_`. See journal/derived-keys.md.
+  std::vector<Entry> client_keys_;
+  std::size_t client_count_ = 0;
   std::uint64_t derivation_count_ = 0;
 };
 
