@@ -155,12 +155,9 @@ std::size_t get_first_tlv_offset(const Message& message) {
 /// `value_size` bytes.
 bool allows_shorter_value(std::uint16_t type, std::size_t full_size, std::size_t value_size) {
   if (type == layout::kPathTraceTlv) return value_size % sizeof(ClockIdentity) == 0;
-  if (type == layout::kExtensionTlv) {  // Two items have one earlier version, which ends sooner.
-    constexpr std::size_t kFirstLinkSize = 66;
-    const std::pair sizes{full_size - layout::kExtensionHeaderSize,
-                          value_size - layout::kExtensionHeaderSize};
-    return sizes == std::pair{layout::kReplySize, layout::version_1::kReplySize} ||
-           sizes == std::pair{layout::kLinkSize, kFirstLinkSize};
+  if (type == layout::kExtensionTlv) {  // Only the reply item, which version 1 ends earlier.
+    return full_size == layout::kExtensionHeaderSize + layout::kReplySize &&
+           value_size == layout::kExtensionHeaderSize + layout::version_1::kReplySize;
   }
   return value_size % 2 == 0 && (type == layout::kFirstPropagatedTlv ||
                                  (type == layout::kManagementTlv && value_size >= 2));

@@ -146,7 +146,7 @@ TEST(LinkItem, ReplacesTheStatus) {
   EXPECT_FALSE(decoded.status);
 }
 
-TEST(LinkItem, MayEndBeforeTheAwaitedRelay) {
+TEST(LinkItem, IsMalformedWithoutTheAwaitedRelay) {
   constexpr std::size_t kTlvLengthOffset = 47;
   constexpr std::uint8_t kAwaitedRelaySize = layout::kLinkSize - layout::kLinkFieldsSize;
   const LinkStatus link = make_status().get_link_status();
@@ -154,7 +154,7 @@ TEST(LinkItem, MayEndBeforeTheAwaitedRelay) {
   bytes.resize(bytes.size() - kAwaitedRelaySize);
   bytes.at(kTlvLengthOffset) -= kAwaitedRelaySize;
   layout::set_message_length(bytes);
-  EXPECT_EQ(decode_bytes(bytes).value().link, link);
+  EXPECT_FALSE(decode_bytes(bytes));
 }
 
 TEST(LinkItem, IsMalformedBesideAStatus) {

@@ -77,9 +77,9 @@ Premises read_premises_item(ByteReader& data) {
 
 [[gnu::flatten]] LinkStatus read_link_item(ByteReader& data) {
   LinkStatus link = read_link(data);
-  if (data.get_remaining_size() == 0) return link;
   link.awaited_relay.identity = data.read<ClockIdentity>();
   link.awaited_relay.hop_count = data.read<std::uint8_t>();
+  data.read_bytes(1);  // Reserved.
   return link;
 }
 
