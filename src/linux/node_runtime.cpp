@@ -80,7 +80,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                saved_state,
                load_checkpoint()},
               *this),
-        frame_context_{node_, oscillator_, loop.get_packet_buffers().receive_batch,
+        frame_context_{node_, oscillator_, transport_, loop.get_packet_buffers().receive_batch,
                        [this] { return check_timestamps(); }},
         timer_(loop, [this] { poll_sockets(); }) {
     for (std::uint32_t index = 1; index < worker_count_; ++index) {
@@ -346,11 +346,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void poll_sockets() {
     check_oscillator();
     frames_.receive_frames(frame_context_);
-    const RuntimeCounters& counters = transport_.get_counters();
-    const std::uint64_t request_count = counters.requested_transmit_timestamp_count;
     transport_.poll_sockets();
-    if (counters.requested_transmit_timestamp_count != request_count)
-      frames_.yield_timestamp_slot();
     frames_.send_frames(frame_context_);
     for (const auto& worker : workers_) {
       worker->check_thread();

@@ -22,6 +22,62 @@ TEST(TransmitPacer, ReleasesNextPacketAfterTimestampOrTimeout) {
   EXPECT_FALSE(pacer.has_backlog());
 }
 
+TEST(TransmitPacer, PacketWaitsForTheSlotOfAFrame) {
+  TransmitPacer pacer(1);
+  ASSERT_TRUE(pacer.request_frame_slot({}, {}));
+  pacer.occupy_frame_slot(3, {});
+  ASSERT_TRUE(pacer.enqueue_packet({.token = kClientTokenFlag}));
+  pacer.release_frame_slot(2, {});
+  EXPECT_EQ(dequeue_token(pacer, 1ms), 0);
+  pacer.release_frame_slot(3, MonotonicTime{1ms});
+  EXPECT_EQ(dequeue_token(pacer, 1ms), kClientTokenFlag);
+}
+
+TEST(TransmitPacer, FrameFollowsRequestsToParentsAndPrecedesReplies) {
+  TransmitPacer pacer(1);
+  for (const TimestampToken token : {1, 2}) ASSERT_TRUE(pacer.enqueue_packet({.token = token}));
+  EXPECT_EQ(dequeue_token(pacer, 0ms), 1);
+  EXPECT_FALSE(pacer.request_frame_slot({}, {}));
+  ASSERT_TRUE(pacer.enqueue_packet({.token = kClientTokenFlag}));
+  pacer.release_slot(1, {});
+  EXPECT_FALSE(pacer.request_frame_slot({}, {}));
+  EXPECT_EQ(dequeue_token(pacer, 0ms), kClientTokenFlag);
+  pacer.release_slot(kClientTokenFlag, {});
+  EXPECT_EQ(dequeue_token(pacer, 0ms), 0);
+  EXPECT_TRUE(pacer.request_frame_slot({}, {}));
+  EXPECT_EQ(dequeue_token(pacer, 0ms), 2);
+}
+
+TEST(TransmitPacer, RepliesResumeIfTheWaitingFrameIsDiscarded) {
+  TransmitPacer pacer(1);
+  pacer.record_unpaced_packet({});
+  EXPECT_FALSE(pacer.request_frame_slot({}, {}));
+  ASSERT_TRUE(pacer.enqueue_packet({.token = 1}));
+  EXPECT_EQ(dequeue_token(pacer, TransmitPacer::kSlotTimeout - 1ns), 0);
+  EXPECT_EQ(dequeue_token(pacer, TransmitPacer::kSlotTimeout), 1);
+}
+
+TEST(TransmitPacer, FramesAreSpacedWhileTheSlotCountIsUnknownAndTheirWaitIsLimited) {
+  TransmitPacer pacer(128);
+  pacer.occupy_frame_slot(0, {});
+  const MonotonicTime next_time{TransmitPacer::kFrameSpacing};
+  EXPECT_FALSE(pacer.request_frame_slot({}, next_time - 1ns));
+  EXPECT_TRUE(pacer.request_frame_slot({}, next_time));
+  const MonotonicTime last_time{TransmitPacer::kMaxFrameWait};
+  pacer.record_unpaced_packet(last_time);
+  EXPECT_FALSE(pacer.request_frame_slot({}, last_time - 1ns));
+  EXPECT_TRUE(pacer.request_frame_slot({}, last_time));
+}
+
+TEST(TransmitPacer, LearnsTheSlotCountFromARefusalBehindAFrame) {
+  TransmitPacer pacer(128);
+  for (const TimestampToken token : {1, 2}) ASSERT_TRUE(pacer.enqueue_packet({.token = token}));
+  pacer.occupy_frame_slot(0, {});
+  EXPECT_EQ(dequeue_token(pacer, 0ms), 1);
+  pacer.record_refusal(1, {});
+  EXPECT_EQ(dequeue_token(pacer, 0ms), 0);
+}
+
 TEST(TransmitPacer, AcceptsOnlyRequestsToParentsBeyondReplyBacklog) {
   TransmitPacer pacer(1);
   for (std::size_t count = 0; count < TransmitPacer::kMaxReplyBacklog; ++count) {

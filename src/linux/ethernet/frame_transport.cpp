@@ -12,13 +12,7 @@ namespace synctree {
 namespace {
 
 constexpr Duration kLinkCheckInterval = 500ms;
-// Many NICs stamp one frame at a time for all their ports. A NIC that is slower than this has
-// more slots. At this rate, `kMaxEthernetPortCount` ports still fit into one Sync interval.
-constexpr Duration kSlotTimeout = 700us;
 constexpr Duration kSlotPollInterval = 100us;
-// A busy host wakes too seldom to send one frame at a time. IEEE 1588 allows a Sync interval to
-// vary by 30%.
-constexpr Duration kMaxSlotWait = 16ms;
 // Below the Announce receipt timeout. An older frame states what held before a pause.
 constexpr Duration kMaxFrameAge = 250ms;
 // Some drivers interrupt the link at each request to enable timestamps.
@@ -62,7 +56,7 @@ void FrameTransport::reconfigure(std::span<const EthernetPortConfig> ports) {
   ports_ = std::move(next_ports);
   general_frames_.clear();
   event_frames_.clear();
-  slot_expiry_ = link_check_time_ = {};
+  link_check_time_ = {};
   update_descriptors();
 }
 
@@ -145,7 +139,8 @@ void FrameTransport::read_timestamps(const Context& context, std::size_t port_in
   const std::size_t count =
       batch.receive_messages(port.socket.value().get_transmit_descriptor(), MSG_ERRQUEUE);
   if (count == 0) return;
-  if (port_index == awaited_port_index_) slot_expiry_ = {};
+  if (TransmitPacer* pacer = find_pacer(context))
+    pacer->release_frame_slot(port_index, read_monotonic_time());
   context.oscillator.prepare_conversion();
   const bool is_valid = check_timestamps(context, port);
   for (std::size_t index = 0; index < count; ++index) {
@@ -190,26 +185,27 @@ void FrameTransport::send_frames(const Context& context) {
   while (true) {
     for (const QueuedFrame& frame : general_frames_) std::ignore = transmit_frame(frame);
     general_frames_.clear();
-    if (event_frames_.empty() ||
-        read_monotonic_time() <
-            std::min(slot_expiry_, event_frames_.front().poll_time + kMaxSlotWait))
+    if (event_frames_.empty()) return;
+    TransmitPacer* const pacer = find_pacer(context);
+    if (pacer != nullptr &&
+        !pacer->request_frame_slot(event_frames_.front().poll_time, read_monotonic_time()))
       return;
     QueuedFrame frame = std::move(event_frames_.front());
     event_frames_.pop_front();
     if (!transmit_frame(frame)) continue;
-    awaited_port_index_ = frame.port_index;
-    Port& port = ports_[awaited_port_index_];
+    const std::size_t port_index = frame.port_index;
+    Port& port = ports_[port_index];
     // A port whose timestamps have stopped does not delay the others.
-    if (std::exchange(port.is_stamping, false)) slot_expiry_ = read_monotonic_time() + kSlotTimeout;
+    if (std::exchange(port.is_stamping, false) && pacer != nullptr)
+      pacer->occupy_frame_slot(port_index, read_monotonic_time());
     port.pending_frames.push_back(std::move(frame));
-    read_timestamps(context, awaited_port_index_);
+    read_timestamps(context, port_index);
   }
 }
 
-void FrameTransport::yield_timestamp_slot() {
-  if (ports_.empty() || config_.timestamp_mode != TimestampMode::kHardware) return;
-  slot_expiry_ = read_monotonic_time() + kSlotTimeout;
-  awaited_port_index_ = ports_.size();
+TransmitPacer* FrameTransport::find_pacer(const Context& context) const {
+  return config_.timestamp_mode == TimestampMode::kHardware ? &context.transport.get_pacer()
+                                                            : nullptr;
 }
 
 MonotonicTime FrameTransport::get_next_poll_time() const {

@@ -10,7 +10,7 @@
 
 #include "linux/ethernet/frame_socket.hpp"
 #include "linux/phc/oscillator.hpp"
-#include "linux/udp/packet_buffers.hpp"
+#include "linux/udp/transport.hpp"
 #include "node/node.hpp"
 
 namespace synctree {
@@ -22,6 +22,7 @@ class FrameTransport {
   struct Context {
     Node& node;
     Oscillator& oscillator;
+    Transport& transport;  ///< Has the pacer of the NIC.
     ReceiveBatch& batch;
     std::function<bool()> check_timestamps;  ///< See `TransportHandler::check_timestamps`.
   };
@@ -38,10 +39,8 @@ class FrameTransport {
   /// Passes the link states, queued timestamps and frames to the node. The work is bounded.
   void receive_frames(const Context& context);
   void enqueue_frame(const OutgoingFrame& frame);
-  /// Sends the queued frames, except event frames that wait for an earlier one's timestamp.
+  /// Sends the queued frames, except event frames that wait for a timestamp slot.
   void send_frames(const Context& context);
-  /// Call when a unicast packet may occupy the NIC's timestamp slot.
-  void yield_timestamp_slot();
   [[nodiscard]] MonotonicTime get_next_poll_time() const;
   /// Drops each timestamp that may have been taken before this call.
   void discard_queued_timestamps();
@@ -72,6 +71,8 @@ class FrameTransport {
     boost::circular_buffer<QueuedFrame> pending_frames{kMaxPendingCount};
   };
 
+  /// Returns null with software timestamps, which need no slot.
+  [[nodiscard]] TransmitPacer* find_pacer(const Context& context) const;
   void open_socket(Port& port) const;
   /// Returns whether the timestamps that were just read from `port` can be converted.
   [[nodiscard]] static bool check_timestamps(const Context& context, const Port& port);
@@ -90,9 +91,6 @@ class FrameTransport {
   std::deque<QueuedFrame> event_frames_;
   MonotonicTime poll_time_;
   MonotonicTime link_check_time_;
-  /// Until this time, or the timestamp of `awaited_port_index_`, no event frame is sent.
-  MonotonicTime slot_expiry_;
-  std::size_t awaited_port_index_ = 0;
   std::uint64_t send_failure_count_ = 0;
 };
 

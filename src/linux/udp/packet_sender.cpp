@@ -41,14 +41,20 @@ PacketSender::PacketSender(const RuntimeConfig& config, Role role, PortSockets& 
       timestamp_table_(role == Role::kRadio ? TransmitTimestampTable::kRadioCapacity
                                             : TransmitTimestampTable::kServerCapacity),
       has_configured_slot_count_(config.transmit_timestamp_slot_count > 0),
+      is_paced_(has_configured_slot_count_),
       frame_sender_(frame_sender) {
   if (has_configured_slot_count_) {
     pacer_ = std::make_unique<TransmitPacer>(config.transmit_timestamp_slot_count);
   }
 }
 
+TransmitPacer& PacketSender::get_pacer() {
+  if (!pacer_) pacer_ = std::make_unique<TransmitPacer>(kMaxSlotCount);
+  return *pacer_;
+}
+
 bool PacketSender::enqueue_packet(const OutgoingPacket& packet, MonotonicTime now) {
-  const bool is_paced = pacer_ && packet.channel == Channel::kEvent && packet.token != 0;
+  const bool is_paced = is_paced_ && packet.channel == Channel::kEvent && packet.token != 0;
   if (packet.payload.size() + kIpv6PaddingSize > kMaxDatagramSize ||
       (family_ == AF_INET && get_address_family(packet.destination.address) != AF_INET) ||
       (is_paced && !pacer_->enqueue_packet(packet))) {
@@ -98,19 +104,23 @@ void PacketSender::append_datagram(const OutgoingPacket& packet) {
       packet.channel == Channel::kEvent &&
       (packet.token == 0 || failed_routes_.has_route(batch, index))) {
     batch.suppress_timestamp(index);
-    if (pacer_) pacer_->cancel_slot(packet.token);
+    if (is_paced_) pacer_->cancel_slot(packet.token);
   }
 }
 
 void PacketSender::flush_packets(Channel channel, MonotonicTime now, FlushScope scope) {
-  while (channel == Channel::kEvent && pacer_ && !is_full(channel)) {
+  while (channel == Channel::kEvent && is_paced_ && !is_full(channel)) {
     // `now` is the start of the poll, which may be longer ago than the slot timeout.
     const auto packet = pacer_->dequeue_packet(read_monotonic_time());
     if (!packet) break;
     append_packet(*packet, now);
   }
+  const std::uint64_t previous_count = counters_.requested_transmit_timestamp_count;
   send_raw_frames(channel, now);
-  if (scope == FlushScope::kAll || frame_sender_ == nullptr || pacer_) send_datagrams(channel, now);
+  if (scope == FlushScope::kAll || frame_sender_ == nullptr || is_paced_)
+    send_datagrams(channel, now);
+  if (pacer_ && !is_paced_ && counters_.requested_transmit_timestamp_count != previous_count)
+    pacer_->record_unpaced_packet(read_monotonic_time());
 }
 
 void PacketSender::send_raw_frames(Channel channel, MonotonicTime now) {
@@ -159,7 +169,7 @@ void PacketSender::handle_event_failure(std::size_t index, MonotonicTime now) {
   const TimestampToken token = buffers_.event_batch.get_token(index);
   if (token == 0) return;
   failed_routes_.add_failure(buffers_.event_batch, index);
-  if (pacer_) pacer_->cancel_slot(token);
+  if (is_paced_) pacer_->cancel_slot(token);
   if (!restart_batch_) restart_batch_ = std::make_unique<ReceiveBatch>();
   // The packet may or may not have consumed a timestamp identifier.
   if (const auto next_id = probe_counter()) return timestamp_table_.set_next_id(*next_id);
@@ -220,7 +230,7 @@ void PacketSender::drain_error_queue(int descriptor, ReceiveBatch& batch,
                                      TransmitTimestampTable& table, MonotonicTime now) {
   for (std::size_t count = kBatchCapacity; count == kBatchCapacity;) {
     count = batch.receive_reports(descriptor, &table == &timestamp_table_ || table.needs_frames());
-    if (pacer_ && count > 0) now = read_monotonic_time();
+    if (is_paced_ && count > 0) now = read_monotonic_time();
     for (std::size_t index = 0; index < count; ++index) {
       handle_report(batch, index, table, now);
     }
@@ -237,12 +247,13 @@ void PacketSender::handle_report(ReceiveBatch& batch, std::size_t index,
     handle_refusal(table.mark_unstamped(id), now);
     return;
   }
-  if (pacer_ && table.is_marked_unstamped(id)) {
+  if (is_paced_ && table.is_marked_unstamped(id)) {
     reports_refusals_ = false;
-    if (!has_configured_slot_count_) pacer_.reset();
+    is_paced_ = has_configured_slot_count_;
+    if (!is_paced_) pacer_.reset();
   }
   const TimestampToken token = table.take_token(id, batch.get_payload(index));
-  if (pacer_) pacer_->release_slot(token, now);
+  if (is_paced_) pacer_->release_slot(token, now);
   if (token == 0) return;
   if (frame_sender_ && &table == &timestamp_table_ && (token & kClientTokenFlag) == 0) {
     frame_sender_->learn_next_hop(batch.get_payload(index), now);
@@ -252,8 +263,8 @@ void PacketSender::handle_report(ReceiveBatch& batch, std::size_t index,
 
 void PacketSender::handle_refusal(TimestampToken token, MonotonicTime now) {
   if (!reports_refusals_) return;
-  if (!pacer_) pacer_ = std::make_unique<TransmitPacer>(kMaxSlotCount);
-  pacer_->record_refusal(token, now);
+  is_paced_ = true;
+  get_pacer().record_refusal(token, now);
 }
 
 }  // namespace synctree

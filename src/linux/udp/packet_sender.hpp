@@ -38,14 +38,16 @@ class PacketSender {
 
   /// Returns how soon to look for timestamps again, if event packets wait for a timestamp slot.
   [[nodiscard]] std::optional<Duration> get_paced_poll_interval() const {
-    if (!pacer_ || !pacer_->has_backlog()) return std::nullopt;
+    if (!is_paced_ || !pacer_->has_backlog()) return std::nullopt;
     return pacer_->get_poll_interval();
   }
   /// See `TransmitPacer::sample_server_rate`.
   [[nodiscard]] std::optional<double> sample_timestamp_rate(Duration interval) {
-    return pacer_ ? pacer_->sample_server_rate(interval) : std::nullopt;
+    return is_paced_ ? pacer_->sample_server_rate(interval) : std::nullopt;
   }
-  [[nodiscard]] bool can_send_paced_packet() const { return pacer_ && pacer_->can_dequeue(); }
+  [[nodiscard]] bool can_send_paced_packet() const { return is_paced_ && pacer_->can_dequeue(); }
+  /// Returns the pacer of the NIC, which the Ethernet ports share.
+  [[nodiscard]] TransmitPacer& get_pacer();
   /// Returns whether `packet` is one that the event socket sent to itself.
   [[nodiscard]] bool is_counter_probe(const IncomingPacket& packet) const {
     return packet.payload.empty() && packet.source.address == probe_endpoint_.address;
@@ -96,7 +98,8 @@ class PacketSender {
   bool has_configured_slot_count_;
   /// False once the driver has stamped a packet that the kernel had reported without a timestamp.
   bool reports_refusals_ = true;
-  std::unique_ptr<TransmitPacer> pacer_;  ///< Null while no shortage of slots is known.
+  bool is_paced_;  ///< A shortage of slots is known, so stamped packets go through `pacer_`.
+  std::unique_ptr<TransmitPacer> pacer_;  ///< Null until packets or frames need it.
   FrameSender* frame_sender_;             ///< Null without the fast path.
 };
 

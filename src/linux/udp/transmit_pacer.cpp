@@ -19,6 +19,9 @@ constexpr std::size_t kUnreachableTimeoutCount = 2;
 constexpr std::size_t kMaxDestinationCount = 16'384;
 constexpr std::size_t kMaxExpiredSlotCount = 256;
 
+/// No packet has a token whose high bits are all set.
+TimestampToken make_frame_token(std::size_t port_index) { return ~TimestampToken{port_index}; }
+
 }  // namespace
 
 bool TransmitPacer::enqueue_packet(const OutgoingPacket& packet) {
@@ -58,8 +61,9 @@ std::optional<OutgoingPacket> TransmitPacer::dequeue_packet(MonotonicTime now) {
     slot_count_ = std::min(2 * slot_count_, max_slot_count_);
     probe_time_ = now + kProbeInterval;
   }
+  if (frame_wait_time_ && now >= *frame_wait_time_ + kSlotTimeout) frame_wait_time_.reset();
   if (!can_dequeue()) {
-    if (has_backlog() && !wait_start_) wait_start_ = now;
+    if (has_backlog() && !has_free_slot() && !wait_start_) wait_start_ = now;
     return std::nullopt;
   }
   Queue& queue = *std::ranges::find_if(queues_, &Queue::has_packets);
@@ -105,6 +109,27 @@ void TransmitPacer::cancel_slot(TimestampToken token) {
   for (slot = occupied_slots_.erase(slot); slot != occupied_slots_.end(); ++slot) {
     --slot->predecessor_count;
   }
+}
+
+bool TransmitPacer::request_frame_slot(MonotonicTime queue_time, MonotonicTime now) {
+  expire_slots(now);
+  const MonotonicTime send_time =
+      std::max(unpaced_send_time_,
+               occupied_slots_.empty() ? MonotonicTime::min() : occupied_slots_.back().send_time);
+  const bool may_send =
+      (has_free_slot() && now >= send_time + kFrameSpacing && !queues_.front().has_packets()) ||
+      now >= queue_time + kMaxFrameWait;
+  frame_wait_time_ = may_send ? std::nullopt : std::optional{now};
+  return may_send;
+}
+
+void TransmitPacer::occupy_frame_slot(std::size_t port_index, MonotonicTime now) {
+  ++request_count_;
+  occupied_slots_.push_back({make_frame_token(port_index), now, occupied_slots_.size()});
+}
+
+void TransmitPacer::release_frame_slot(std::size_t port_index, MonotonicTime now) {
+  release_slot(make_frame_token(port_index), now);
 }
 
 std::optional<double> TransmitPacer::sample_server_rate(Duration interval) {

@@ -1,5 +1,5 @@
-// Limits the event packets in flight to the transmit timestamp slots of a NIC, and measures the
-// number of those slots and their throughput. See journal/transmit-timestamps.md.
+// Limits the event packets and Ethernet frames in flight to the transmit timestamp slots of a NIC,
+// and measures the number of those slots and their throughput. See journal/transmit-timestamps.md.
 #pragma once
 
 #include <algorithm>
@@ -22,6 +22,13 @@ class TransmitPacer {
   /// Packets to clients beyond this backlog are dropped, which limits the latency in overload.
   static constexpr std::size_t kMaxReplyBacklog = 256;
 
+  /// A driver reports no refusal of a frame, so a frame assumes one slot. A NIC that is slower than
+  /// this has more. At this rate, `kMaxEthernetPortCount` ports still fit into one Sync interval.
+  static constexpr Duration kFrameSpacing = 700us;
+  /// A busy host wakes too seldom to send one frame at a time. IEEE 1588 allows a Sync interval to
+  /// vary by 30%.
+  static constexpr Duration kMaxFrameWait = 16ms;
+
   explicit TransmitPacer(std::size_t max_slot_count)
       : max_slot_count_(max_slot_count), slot_count_(max_slot_count) {}
 
@@ -37,15 +44,26 @@ class TransmitPacer {
   /// Call when the driver has sent the packet of `token` without giving it a slot.
   void record_refusal(TimestampToken token, MonotonicTime now);
 
-  /// Returns the timestamps per second that remain after the requests to parents, once the NIC's
-  /// throughput is measured. `interval` is the time since the previous call.
+  /// Call after a stamped packet was sent without `enqueue_packet`. It delays only frames.
+  void record_unpaced_packet(MonotonicTime now) { unpaced_send_time_ = now; }
+
+  /// Returns whether to send an event frame that has waited since `queue_time`. If not, replies
+  /// wait for that frame, until the next call or for `kSlotTimeout`.
+  [[nodiscard]] bool request_frame_slot(MonotonicTime queue_time, MonotonicTime now);
+  /// Call after an event frame was sent on the Ethernet port `port_index`.
+  void occupy_frame_slot(std::size_t port_index, MonotonicTime now);
+  /// Call when the timestamp of that frame has arrived.
+  void release_frame_slot(std::size_t port_index, MonotonicTime now);
+
+  /// Returns the timestamps per second that remain after frames and requests to parents, once the
+  /// NIC's throughput is measured. `interval` is the time since the previous call.
   [[nodiscard]] std::optional<double> sample_server_rate(Duration interval);
 
   [[nodiscard]] bool has_backlog() const {
     return std::ranges::any_of(queues_, &Queue::has_packets);
   }
   [[nodiscard]] bool can_dequeue() const {
-    return has_backlog() && occupied_slots_.size() < slot_count_;
+    return (frame_wait_time_ ? queues_.front().has_packets() : has_backlog()) && has_free_slot();
   }
   /// Returns how often to look for timestamps while there is a backlog.
   [[nodiscard]] Duration get_poll_interval() const;
@@ -72,6 +90,7 @@ class TransmitPacer {
     Endpoint destination;
   };
 
+  [[nodiscard]] bool has_free_slot() const { return occupied_slots_.size() < slot_count_; }
   [[nodiscard]] bool is_unreachable(const Endpoint& destination) const;
   void expire_slots(MonotonicTime now);
 
@@ -79,6 +98,8 @@ class TransmitPacer {
   std::size_t slot_count_;
   MonotonicTime probe_time_;
   MonotonicTime release_time_;
+  MonotonicTime unpaced_send_time_ = MonotonicTime::min();
+  std::optional<MonotonicTime> frame_wait_time_;  ///< When a waiting frame last asked for a slot.
   std::vector<Slot> occupied_slots_;
   /// By falling priority: requests to parents, so that an overloaded relay stays locked; replies;
   /// and replies to unreachable clients, each of which holds a slot until its timeout.
@@ -95,7 +116,7 @@ class TransmitPacer {
   std::size_t wait_timeout_count_ = 0;
   Duration timestamp_interval_{};  ///< Zero until it is measured.
 
-  std::size_t request_count_ = 0;  ///< Since the last `sample_server_rate`.
+  std::size_t request_count_ = 0;  ///< With frames, since the last `sample_server_rate`.
 };
 
 }  // namespace synctree

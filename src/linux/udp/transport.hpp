@@ -55,6 +55,7 @@ class Transport final : public PacketSink {
   /// Call on the transport of each worker, with a result of `build_steering_program`.
   void attach_steering_program(const std::vector<sock_filter>& program);
 
+  [[nodiscard]] TransmitPacer& get_pacer() { return sender_.get_pacer(); }
   [[nodiscard]] PortSockets& get_sockets() { return sockets_; }
   [[nodiscard]] LocalAddressTable& get_local_addresses() { return local_addresses_; }
   [[nodiscard]] const RuntimeCounters& get_counters() const { return counters_; }
