@@ -27,8 +27,11 @@ def test_failover_and_link_flaps_keep_the_promises(tmp_path, nic, steer_phc):
     assert_final_lock(tmp_path)
     report = read_report(tmp_path)
     assert report["exchange_ratio"] >= 0.9
-    # A radio whose bound nears a limit raises its rate, so the cap excludes those periods.
     assert report["max_radio_rate_share"] <= 1.25
+    # That share omits a raised rate for 120 s after the start. Only a radio whose bound nears a
+    # limit may raise it.
+    if report["max_bound_ns"] < 0.9 * 1500 and report["transmit_ratio"] == 1:
+        assert report["exchange_ratio"] <= 1.1
 
 
 @pytest.mark.parametrize(
