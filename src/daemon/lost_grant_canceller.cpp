@@ -90,6 +90,9 @@ void LostGrantCanceller::update_clients() {
   timer_.set_period(std::max(kMinUpdateInterval, kUpdateIntervalPerClient * client_count));
 
   std::vector<ClientContact> clients = runtime_.list_contacts();
+  const auto is_synctree_client = [](const ClientContact& client) { return !client.is_standard; };
+  // This thread also serves, and sorting 10,000 clients would delay their replies by milliseconds.
+  if (lost_clients_.empty()) std::erase_if(clients, is_synctree_client);
   std::ranges::sort(clients);
   std::ranges::sort(lost_clients_);
   lost_clients_.erase(std::unique(lost_clients_.begin(), lost_clients_.end()), lost_clients_.end());
@@ -111,7 +114,7 @@ void LostGrantCanceller::update_clients() {
     next_cancel_time_ = now + cancel_interval_;
     cancel_interval_ = compute_next_cancel_interval(cancel_interval_);
   }
-  std::erase_if(clients, [](const ClientContact& client) { return !client.is_standard; });
+  std::erase_if(clients, is_synctree_client);
   clients.insert(clients.end(), lost_clients_.begin(), lost_clients_.end());
   save_clients(std::move(clients));
 }

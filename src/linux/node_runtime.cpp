@@ -176,6 +176,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     for (const auto& worker : workers_) {
       std::ranges::copy(worker->list_clients(), std::back_inserter(clients));
     }
+    std::ranges::sort(clients, {}, &ClientStatus::endpoint);
     return clients;
   }
 

@@ -54,6 +54,20 @@ TEST_F(NextHopCacheTest, SpreadsTheExpiriesOfEntriesStoredTogether) {
   EXPECT_EQ(count_valid_entries(kStartTime + 1850ms), 0);
 }
 
+TEST_F(NextHopCacheTest, RenewedEntriesExpireAtAnEvenRateAndOnceInEachPeriod) {
+  constexpr Duration kStep = 185ms;
+  for (int step = 10; step < 50; ++step) {
+    const MonotonicTime now = kStartTime + step * kStep;
+    const double expected_count = step == 10 ? 0 : 0.9 * kClientCount;
+    EXPECT_NEAR(count_valid_entries(now), expected_count, 40);
+    for (unsigned index = 0; index < kClientCount; ++index) {
+      if (cache.find_next_hop(make_client(index), kLocalAddress, now) == nullptr)
+        cache.store_next_hop(make_client(index), kLocalAddress, kFirstRouter, now);
+    }
+    EXPECT_EQ(count_valid_entries(now + 1850ms), 0);
+  }
+}
+
 TEST_F(NextHopCacheTest, OneReroutedClientRemovesAllEntriesWithItsPreviousNextHop) {
   const Endpoint other_client = make_client(kClientCount);
   cache.store_next_hop(other_client, kLocalAddress, kSecondRouter, kStartTime);

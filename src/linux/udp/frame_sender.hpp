@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 #include <functional>
+#include <random>
 
 #include "linux/udp/next_hop_cache.hpp"
 #include "linux/udp/packet_buffers.hpp"

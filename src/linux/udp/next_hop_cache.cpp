@@ -19,9 +19,13 @@ bool is_same_address(const IpAddress& left, const IpAddress& right) {
 
 }  // namespace
 
-Duration draw_route_lifetime(std::minstd_rand& random) {
-  return Duration{
-      std::uniform_int_distribution(Duration{1500ms}.count(), Duration{1850ms}.count())(random)};
+MonotonicTime select_route_expiry(MonotonicTime now, std::uint64_t flow_hash, bool has_expired) {
+  constexpr Duration kPeriod = 1850ms;
+  constexpr Duration kFirstLifetimeRange = 350ms;
+  const Duration phase{static_cast<std::int64_t>(flow_hash >> 1U) % kPeriod.count()};
+  return now + kPeriod -
+         (has_expired ? (now.time_since_epoch() + phase) % kPeriod
+                      : kFirstLifetimeRange * phase.count() / kPeriod.count());
 }
 
 void NextHopCache::store_next_hop(const Endpoint& client, const IpAddress& local_address,
@@ -30,10 +34,12 @@ void NextHopCache::store_next_hop(const Endpoint& client, const IpAddress& local
       std::ranges::find(local_addresses_, local_address) - local_addresses_.begin());
   if (local_index == kMaxLocalAddressCount) return;
   if (local_index == local_addresses_.size()) local_addresses_.push_back(local_address);
+  Entry& entry = entries_[find_index(client)];
+  const MonotonicTime expiry =
+      select_route_expiry(now, hash_(client), entry.is_used && entry.get_expiry() <= now);
   const Entry previous = std::exchange(
-      entries_[find_index(client)],
-      {client.address, next_hop, client.event_port, true, static_cast<std::uint8_t>(local_index),
-       (now + draw_route_lifetime(random_)).time_since_epoch() / 1us});
+      entry, {client.address, next_hop, client.event_port, true,
+              static_cast<std::uint8_t>(local_index), expiry.time_since_epoch() / 1us});
   if (!previous.is_used) {
     if (++used_count_ > entries_.size() * 3 / 4) rebuild_table(now, std::nullopt);
   } else if (previous.next_hop != next_hop && now >= purge_time_ + kMinPurgeInterval) {

@@ -1,7 +1,6 @@
 // The MAC address to which the kernel last sent each client's packet.
 #pragma once
 
-#include <random>
 #include <vector>
 
 #include "core/endpoint_hash.hpp"
@@ -10,16 +9,18 @@
 
 namespace synctree {
 
-/// Returns for how long the kernel's routing and firewall verdict on one packet is repeated. With
-/// the time that a request may wait, a change applies to every client within 2 s. It is random, so
-/// that the verdicts of clients that came together expire apart.
-[[nodiscard]] Duration draw_route_lifetime(std::minstd_rand& random);
+/// Returns until when the kernel's routing and firewall verdict on a packet at `now` is repeated.
+/// With the time that a request may wait, a change applies to every client within 2 s. If the flow
+/// with `flow_hash` had a verdict that `has_expired`, the new one ends at that flow's own phase of
+/// a common period. So clients that came together take the UDP socket at an even rate.
+[[nodiscard]] MonotonicTime select_route_expiry(MonotonicTime now, std::uint64_t flow_hash,
+                                                bool has_expired);
 
 /// An open-addressed table, because the cache misses of std::unordered_map cannot be prefetched.
 /// The key is a client's address and event port, because rules can differ between ports.
 class NextHopCache {
  public:
-  explicit NextHopCache(std::uint32_t random_seed) : hash_{random_seed}, random_(random_seed) {}
+  explicit NextHopCache(std::uint32_t random_seed) : hash_{random_seed} {}
 
   /// If the next hop of `client` has changed, also removes every entry with the previous one, so
   /// that the first client to be rerouted moves all the others.
@@ -30,7 +31,8 @@ class NextHopCache {
                                                 const IpAddress& local_address,
                                                 MonotonicTime now) const;
   void prefetch_entry(const Endpoint& client) const {
-    prefetch_object(entries_[compute_first_index(client)]);
+    const auto entries = std::span(entries_).subspan(compute_first_index(client));
+    prefetch_bytes(std::as_bytes(entries.first(std::min<std::size_t>(entries.size(), 2))));
   }
   [[nodiscard]] std::size_t get_capacity() const { return entries_.size(); }
 
@@ -61,7 +63,6 @@ class NextHopCache {
   std::vector<Entry> entries_{kMinCapacity};
   std::vector<IpAddress> local_addresses_;
   std::size_t used_count_ = 0;
-  std::minstd_rand random_;
   MonotonicTime purge_time_ = MonotonicTime::min();
 };
 

@@ -70,7 +70,11 @@ void RequestRing::permit_client(const Endpoint& source, const IpAddress& local_a
         const std::uint64_t value = load_word(candidate.value);
         return std::pair{(load_word(candidate.check) ^ value) != hash, value};
       });
-  const std::uint64_t expiry_ns = to_kernel_time_ns(pass_time + draw_route_lifetime(random_));
+  const std::uint64_t previous_value = load_word(permit.value);
+  const bool has_expired = (load_word(permit.check) ^ previous_value) == hash &&
+                           previous_value <= to_kernel_time_ns(pass_time);
+  const std::uint64_t expiry_ns =
+      to_kernel_time_ns(select_route_expiry(pass_time, hash, has_expired));
   const std::uint64_t value = (expiry_ns & ~std::uint64_t{kWorkerIndexMask}) | worker_index_;
   store_word(permit.value, value);
   store_word(permit.check, hash ^ value);

@@ -1,8 +1,6 @@
 // One worker's end of the request filter: it permits clients, and reads their Delay_Req.
 #pragma once
 
-#include <random>
-
 #include "linux/udp/packet_buffers.hpp"
 #include "linux/udp/request_filter.hpp"
 
@@ -66,7 +64,6 @@ class RequestRing {
   SharedMapping producer_pages_;  ///< The producer's position, then the ring twice.
   std::uint64_t read_position_ = 0;
   std::size_t mean_stride_ = sizeof(RequestRecord);  ///< Of the previous batch.
-  std::minstd_rand random_{std::random_device{}()};
   std::array<Request, kBatchCapacity> requests_;
 };
 

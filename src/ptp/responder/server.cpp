@@ -326,7 +326,6 @@ std::vector<ClientStatus> Server::list_clients(Instant now) const {
                        std::max(grantee.get_last_expiry(), now.monotonic) - now.monotonic,
                        grantee.is_standby(now.monotonic), port_.has_keys() ? grantee.key_id : 0});
   });
-  std::ranges::sort(clients, {}, &ClientStatus::endpoint);
   return clients;
 }
 
