@@ -89,13 +89,15 @@ bool can_transmit(const ClockReading& reading) {
          reading.frequency_bound_ppb <= kMaxTransmitFrequencyPpb;
 }
 
-// Both the present rate and each such one are within the limit of the true rate.
+// The estimated rate stays within the set, which a transmitting radio has within its limit.
 Interval compute_transmit_rates_ppb(const ClockRecord& record, Duration duration) {
-  const double limit_ppb =
-      kMaxTransmitFrequencyPpb * std::max(1.0, record.phase_budget_ns / kNominalBudgetNs);
-  const Interval true_rate_ppb =
-      Interval{}.widen(limit_ppb).shift(record.rate_ppb).clamp(record.slow_rate_ppb);
-  return true_rate_ppb.widen(limit_ppb + record.max_drift_ppb_per_s * to_seconds(duration));
+  const double scale = std::max(1.0, record.phase_budget_ns / kNominalBudgetNs);
+  const Interval estimate_ppb = Interval{}
+                                    .widen(scale * kMaxTransmitFrequencyPpb)
+                                    .shift(record.rate_ppb)
+                                    .clamp(record.slow_rate_ppb);
+  return estimate_ppb.widen(scale * kMaxTrackingSlewPpb + kTransmitMarginPpb +
+                            record.max_drift_ppb_per_s * to_seconds(duration));
 }
 
 double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns) {

@@ -13,13 +13,13 @@
 #include "daemon/event_log.hpp"
 #include "daemon/metrics/ethernet_json.hpp"
 #include "daemon/metrics/limits_json.hpp"
+#include "daemon/metrics/neighbor_status.hpp"
 #include "daemon/metrics/status_json.hpp"
 #include "daemon/metrics/steered_status.hpp"
 #include "daemon/output/system_clock_status.hpp"
 #include "daemon/recall_request.hpp"
 #include "daemon/service_manager.hpp"
 #include "linux/posix_clock.hpp"
-#include "neighbor/neighbor_json.hpp"
 
 namespace synctree {
 namespace {

@@ -1,1 +1,1 @@
-synctree_add_library(neighbor synctree_selection synctree_wire synctree_clock synctree_util)
+synctree_add_library(neighbor synctree_selection synctree_wire synctree_clock)

@@ -56,6 +56,14 @@ class ClockCommitmentTest : public testing::Test, public ClockHarness, public Ph
     }
   }
 
+  /// A coarse correction would overshoot while the process is paused.
+  void pause_after_phc_update() {
+    steering.value().update(clock.get_record());
+    now += 1s;
+    phc_gain_ns += adjustment_ppb;
+    expect_kept(read_time().time_since_epoch());
+  }
+
   std::vector<ClockCommitment> commitments;
   Duration phc_offset{};
   double phc_gain_ns = 0;
@@ -117,12 +125,18 @@ TEST_F(ClockCommitmentTest, CoarseCorrectionOfThePhcWaitsAndThenCompletes) {
   EXPECT_LT(abs(read_time().time_since_epoch() - read_clock().time.time_since_epoch()), 300ns);
 }
 
+TEST_F(ClockCommitmentTest, PausedSteeringKeepsThem) {
+  start_steering(20us);
+  commit_clock();
+  pause_after_phc_update();
+}
+
 TEST_F(ClockCommitmentTest, RestartedSteeringKeepsThem) {
   start_steering(20us);
   commit_clock();
   steering.emplace(*this, log, limits, clock.get_record());
   steering->resume_commitments(clock.get_record());
-  run_for(kCommitmentDuration, false);
+  pause_after_phc_update();
 }
 
 TEST_F(ClockCommitmentTest, DriverMayClearTheAdjustment) {

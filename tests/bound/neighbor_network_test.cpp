@@ -28,7 +28,7 @@ link.wide = { floor_ns = 50000, declared = { max_asymmetry_ns = 1000, min_round_
 )";
 
 CheckResult simulate_network(const std::string& keys) {
-  const CheckResult result = simulate_scenario(parse_scenario(keys + std::string(kNetwork)));
+  CheckResult result = simulate_scenario(parse_scenario(keys + std::string(kNetwork)));
   for (const Failure& failure : result.get_promise(Promise::kRelativeBound).first_violations)
     ADD_FAILURE() << to_seconds(failure.time) << " s: " << failure.detail;
   return result;
