@@ -33,7 +33,12 @@ Duration compute_survey_duration(double floor_window_s) {
 
 Duration compute_survey_duration(const Scenario& scenario, LinkIndex link) {
   const std::optional<double> window_s = compute_path_limits(scenario, link).floor_window_s;
-  return window_s ? compute_survey_duration(*window_s) : 0s;
+  if (!window_s) return 0s;
+  // G.8275.1 fixes the rate.
+  constexpr double kEthernetRateHz = 16;
+  return compute_survey_duration(scenario.nodes[scenario.links[link].server].ethernet
+                                     ? std::max(*window_s, kSurveyExchangeCount / kEthernetRateHz)
+                                     : *window_s);
 }
 
 bool needs_first_survey(const Scenario& scenario, LinkIndex link) {

@@ -179,6 +179,7 @@ struct ScenarioNode {
   Interval start_s;  ///< `NodeTimeline` has the drawn boot time.
   bool lock_required = true;
   bool third_party = false;           ///< Serves only the standard exchange, without synctree TLVs.
+  bool ethernet = false;              ///< A third party that serves on G.8275.1 ports.
   std::vector<std::uint32_t> events;  ///< Ascending indices of the events that name this node.
   std::optional<double> gnss_error_ns;            ///< Of the local reference of a relay or radio.
   std::optional<ClassIndex> frequency_reference;  ///< An oscillator class.

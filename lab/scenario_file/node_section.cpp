@@ -76,6 +76,9 @@ ScenarioNode read_node(const TomlTable& table, const Scenario& scenario) {
   if (node.third_party && (node.role != Role::kGrandmaster || scenario.authentication)) {
     table.throw_error("third_party", "requires role = \"grandmaster\" and authentication = false");
   }
+  node.ethernet = table.get_boolean("ethernet", false);
+  if (node.ethernet && !node.third_party)
+    table.throw_error("ethernet", "requires third_party = true");
   return node;
 }
 

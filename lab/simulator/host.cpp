@@ -203,7 +203,6 @@ void Host::stop_process(bool is_orderly) {
 NodeConfig Host::load_config() {
   NodeConfig config = make_edited_config(context_.scenario, node_, start_time_, time_);
   use_link_keys(AddressPlan{}.make_endpoint(node_).address, config);
-  declarations_ = make_declarations(config, context_.scenario.nodes[node_].name);
   const std::vector<ParentLink>& parents = context_.scenario.nodes[node_].parents;
   has_all_parents_ = config.parents.size() == parents.size();
   parent_indices_.clear();
@@ -212,6 +211,8 @@ NodeConfig Host::load_config() {
     parent_indices_.push_back(std::ranges::find(parents, node, &ParentLink::node) -
                               parents.begin());
   }
+  port_.get_ethernet_links().add_ports(config);
+  declarations_ = make_declarations(config, context_.scenario.nodes[node_].name);
   return config;
 }
 
@@ -331,6 +332,8 @@ void Host::record_first_service() {
 }
 
 void Host::send_frame(const OutgoingFrame& frame) {
+  if (const auto packet = port_.get_ethernet_links().convert_frame(frame))
+    return send_packet(*packet);
   if (!has_served_ && is_service_packet(frame.payload)) record_first_service();
   if (time_ >= context_.scenario.warmup) ++sent_packet_count_;
   site_ports_->send_frame(time_, frame);

@@ -106,9 +106,10 @@ void NetworkPort::prefetch_clients(std::size_t first_index, const Node& node) co
 void NetworkPort::send_packet(ScenarioTime time, const OutgoingPacket& packet) {
   const ScenarioTime egress_time = std::max(time, last_egress_time_) + kSerializationTime;
   last_egress_time_ = egress_time;
-  Route* const route = find_route(kSimulatedAddresses.to_node_index(packet.destination.address));
+  const NodeIndex receiver = kSimulatedAddresses.to_node_index(packet.destination.address);
+  Route* const route = find_route(receiver);
   if (route != nullptr) prefetch_object(*route);
-  if (packet.token != 0) queue_timestamp(egress_time, packet.token);
+  if (packet.token != 0) queue_timestamp(egress_time, packet.token, receiver);
 
   prefetcher_.load_portion();
   if (route == nullptr) return;
@@ -156,13 +157,15 @@ NetworkPort::Route* NetworkPort::find_route(NodeIndex receiver) {
   return peer == peers_.end() || *peer != receiver ? nullptr : &routes_[peers_.index_of(peer)];
 }
 
-void NetworkPort::queue_timestamp(ScenarioTime egress_time, TimestampToken token) {
+void NetworkPort::queue_timestamp(ScenarioTime egress_time, TimestampToken token,
+                                  NodeIndex receiver) {
   const Scenario& scenario = context_.scenario;
   if (random_.draw_bernoulli(scenario.transmit_timestamp_loss)) return;
   const Duration delay =
       round_to_duration(random_.draw_uniform(scenario.transmit_timestamp_delay_ns));
   timestamps_.push_back({egress_time + delay, token,
-                         oscillator_.stamp_packet(egress_time, TimestampKind::kTransmit)});
+                         oscillator_.stamp_packet(egress_time, TimestampKind::kTransmit),
+                         receiver});
 }
 
 void NetworkPort::deliver_timestamps(ScenarioTime time, NodeProcess& process) {
@@ -172,7 +175,8 @@ void NetworkPort::deliver_timestamps(ScenarioTime time, NodeProcess& process) {
     const PendingTimestamp timestamp = timestamps_[index];
     if (timestamp.ready_time > time) {
       timestamps_[pending_count++] = timestamp;
-    } else {
+    } else if (!ethernet_links_.deliver_timestamp(timestamp.receiver, timestamp.token,
+                                                  timestamp.transmit_time, process.get_node())) {
       process.handle_timestamp(timestamp.token, timestamp.transmit_time);
     }
   }
@@ -205,7 +209,8 @@ void NetworkPort::deliver_datagram(Instant now, Datagram& datagram, NodeProcess&
     context_.checker.observe_timeless_answer(node_, datagram.sender);
   }
   prefetcher_.load_portion();
-  process.handle_packet(now, packet);
+  if (!ethernet_links_.deliver_packet(now, datagram.sender, packet, process.get_node()))
+    process.handle_packet(now, packet);
 }
 
 void NetworkPort::deliver_input(ScenarioTime time, Instant now, NodeProcess& process) {

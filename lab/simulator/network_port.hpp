@@ -8,6 +8,7 @@
 #include "lab/model/oscillator.hpp"
 #include "lab/model/path.hpp"
 #include "lab/model/transparent_clock.hpp"
+#include "lab/simulator/ethernet_links.hpp"
 #include "lab/simulator/prefetcher.hpp"
 #include "lab/simulator/simulation_context.hpp"
 
@@ -31,6 +32,7 @@ class NetworkPort {
   void discard_input(ScenarioTime time);
 
   [[nodiscard]] ServiceDetector& get_service_detector() { return service_detector_; }
+  [[nodiscard]] EthernetLinks& get_ethernet_links() { return ethernet_links_; }
 
   // Each returns `kNever` if its queue is empty.
   [[nodiscard]] ScenarioTime find_next_arrival_time() const;
@@ -57,6 +59,7 @@ class NetworkPort {
     ScenarioTime ready_time;
     TimestampToken token;
     OscillatorTime transmit_time;
+    NodeIndex receiver;
   };
 
   // Both ignore an `index` beyond `datagrams_`.
@@ -66,7 +69,7 @@ class NetworkPort {
   [[nodiscard]] Route* find_route(NodeIndex receiver);
   void deliver_timestamps(ScenarioTime time, NodeProcess& process);
   void deliver_datagram(Instant now, Datagram& datagram, NodeProcess& process);
-  void queue_timestamp(ScenarioTime egress_time, TimestampToken token);
+  void queue_timestamp(ScenarioTime egress_time, TimestampToken token, NodeIndex receiver);
   /// Sorts the datagrams by arrival and keeps the first `capacity` of those that are ready at
   /// `time`. Returns the number kept.
   std::size_t drop_arrived(ScenarioTime time, std::size_t capacity);
@@ -85,6 +88,7 @@ class NetworkPort {
   std::uint64_t sent_count_ = 0;
   ScenarioTime last_egress_time_{};
   bool is_server_;
+  EthernetLinks ethernet_links_{context_.scenario, node_};
   std::vector<Route> routes_;  ///< In the order of `peers_`.
   boost::container::small_vector<DatagramPointer, 4> datagrams_;
   boost::container::small_vector<PendingTimestamp, 3> timestamps_;

@@ -144,8 +144,9 @@ Schedule draw_correction(RandomChoices& random, const Schedule& schedule) {
 
 void draw_sites(std::uint64_t seed, const GeneratorOptions& options, Schedule& schedule) {
   RandomChoices random(derive_seed(seed, "sites"));
-  if (!options.uses_basic_keys && !options.omits_operations && random.draw_bernoulli(0.15))
-    add_sites(random, schedule);
+  if (options.uses_basic_keys || options.omits_operations) return;
+  if (random.draw_bernoulli(0.15)) add_sites(random, schedule);
+  if (random.draw_bernoulli(0.5)) add_client_ports(random, schedule);
 }
 
 void draw_neighbors(std::uint64_t seed, Schedule& schedule) {

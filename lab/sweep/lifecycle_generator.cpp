@@ -2,9 +2,11 @@
 #include "lab/sweep/lifecycle_generator.hpp"
 
 #include <map>
+#include <regex>
 
 #include "lab/sweep/random_choices.hpp"
 #include "lab/sweep/random_frequency.hpp"
+#include "lab/sweep/random_overload.hpp"
 #include "lab/sweep/schedule.hpp"
 
 namespace synctree::lab {
@@ -39,10 +41,47 @@ class LifecycleGenerator {
     schedule_.profile.last_event_start_s = time_s_;
     schedule_.profile.max_event_duration_s = kSettlingS;
     if (random_.draw_bernoulli(0.15)) add_frequency_references(random_, schedule_);
+    add_features();
     return schedule_;
   }
 
  private:
+  static void add_declarations(std::string& table, const std::string& keys) {
+    static const std::regex kDeclared(R"(declared = \{)");
+    table = std::regex_replace(table, kDeclared, fmt::format("$& {},", keys));
+  }
+
+  /// Each of these stores or passes on more state that an edit must revoke.
+  void add_features() {
+    if (random_.draw_bernoulli(0.15)) {
+      const char* link_keys = random_.draw_element(
+          {"floor_window_s = 5, cooling_allowance_ns = 200", "max_asymmetry_change_ns = 20",
+           "max_asymmetry_change_ns = 20, max_round_trip_change_ns = 100"});
+      for (ScheduleNode& node : schedule_.nodes) add_declarations(node.link, link_keys);
+    }
+    schedule_.server_count = schedule_.nodes.size() - 1;
+    if (random_.draw_bernoulli(0.1)) {
+      add_jamming();
+    } else if (random_.draw_bernoulli(0.1)) {
+      schedule_.profile.has_third_parties = true;
+      schedule_.nodes.front().keys = ", third_party = true, ethernet = true";
+    }
+    if (random_.draw_bernoulli(0.1)) add_overload(random_, schedule_);
+  }
+
+  /// It ends with the last operation.
+  void add_jamming() {
+    const double start_s = std::floor(random_.draw_uniform({kStartupS, time_s_}));
+    ScheduleEvent jamming{
+        .action = kReferenceLoss, .start_s = start_s, .duration_s = time_s_ - start_s};
+    for (std::size_t node = 0; node < schedule_.grandmaster_count; ++node) {
+      jamming.targets.insert(node);
+      add_declarations(schedule_.nodes[node].oscillator,
+                       fmt::format("healthy_holdover_ns = {}", random_.draw_element({0, 1000})));
+    }
+    schedule_.events.push_back(jamming);
+  }
+
   void draw_network() {
     using Parents = std::vector<std::vector<std::size_t>>;
     const auto parents = random_.draw_element<Parents>({

@@ -18,4 +18,11 @@ void add_sites(RandomChoices& random, Schedule& schedule) {
   }
 }
 
+void add_client_ports(RandomChoices& random, Schedule& schedule) {
+  for (ScheduleNode& node : schedule.nodes) {
+    if (node.keys.find("third_party") != std::string::npos && random.draw_bernoulli(0.8))
+      node.keys += ", ethernet = true";
+  }
+}
+
 }  // namespace synctree::lab

@@ -31,6 +31,9 @@ SavedState load_saved_state(const DaemonConfig& config) {
         load_state_file(config.state_file_path, kMaxFrequencyPpb);
     SavedState state = restrict_frequency(stored.value_or(SavedState{}), config.node.oscillator);
     state.is_legacy_file = stored && !stored->evidence;
+    if (state.is_legacy_file &&
+        !matches_legacy_file(config.state_file_path, make_declarations(config)))
+      return {.frequency_ppb = state.frequency_ppb, .is_legacy_file = true};
     if (state.is_copy && !state.has_current_measurements) {
       log_event(LogLevel::kWarning, "state_file_copied",
                 {{"path", config.state_file_path},
@@ -143,7 +146,8 @@ bool StateSaver::replace_file(const SavedState& state, bool is_file_outdated) {
 
 bool StateSaver::preserve_legacy_file(const SavedState& state) {
   return legacy_measurements_ && !legacy_measurements_->is_outdated_by(state) &&
-         !extend_state_file(path_, state);
+         !extend_state_file(path_, state) &&
+         mark_legacy_file(path_, *legacy_measurements_, state.declarations.value());
 }
 
 bool StateSaver::save_or_log_failure(const SavedState& state) {

@@ -42,7 +42,7 @@ class StateSaver {
   /// Runs on the save's thread. Returns false if the save must be repeated.
   bool replace_file(const SavedState& state, bool is_file_outdated);
   /// Returns whether the legacy file stays, because it has no room for `state` and holds nothing
-  /// that `state` has discarded.
+  /// that `state` has discarded. It then gets a digest of the declarations.
   bool preserve_legacy_file(const SavedState& state);
   bool save_or_log_failure(const SavedState& state);
 

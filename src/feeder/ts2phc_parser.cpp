@@ -61,7 +61,7 @@ FeederEvent Ts2phcParser::parse_line(const std::string& line, const HostClocks& 
   static const std::regex kRoutine(
       R"(^\s*$|(source ts not valid|invalid master time stamp|timestamp not valid, skipping|)"
       R"(poll returns zero, no events|lost holdover lock \(offset +-?\d+\)|is using pin \d+|)"
-      R"(updating leap seconds file)\s*$|PTP_MASK_\w+ request failed|linreg: points |)"
+      R"(updating leap seconds file)\s*$|PTP_MASK_\w+ request failed|)"
       R"(SKIP extts index |: connecting to server )");
   static const std::regex kNotice(
       "nmea source|checksum mismatch |cannot open |: (getaddrinfo|socket|connect) failed|"
@@ -123,12 +123,15 @@ bool Ts2phcParser::try_store_context(const std::string& line) {
   } else if (matches(kServoGains)) {
     const auto get_gain = [&](int index) { return std::strtod(match.str(index).c_str(), nullptr); };
     options_.has_unknown_servo |= !(get_gain(1) + get_gain(2) <= kMaxGainSum);
+  } else if (line.find("linreg: points ") != std::string::npos) {
+    options_.has_unknown_servo = true;
   } else if (matches(kClockIndex)) {
     phc_indices_[match[1]] = std::stoi(match[2]);
   } else if (matches(kSkippedEdge)) {
     skipped_edge_time_ = parse_time(match, 1ns);
   } else if (matches(kNmeaDelay)) {
-    nmea_phase_ = find_nmea_phase(parse_duration(match[1], 1ns));
+    nmea_time_ = find_nmea_time(parse_duration(match[1], 1ns));
+    nmea_phase_ = nmea_time_ ? std::optional{compute_fraction(*nmea_time_)} : std::nullopt;
   } else if (matches(kVersion4Time)) {
     clock_time_ = parse_time(match, 1ns);
     add_edge(*clock_time_);
@@ -179,17 +182,15 @@ FeederEvent Ts2phcParser::handle_holdover_offset(Duration offset) {
 
 // `logged_delay` is the system time of the sentence's arrival minus the UTC in the sentence.
 // Without CAP_SYS_TIME, ts2phc fails to read the former and uses 0.
-std::optional<Duration> Ts2phcParser::find_nmea_phase(Duration logged_delay) const {
+std::optional<Duration> Ts2phcParser::find_nmea_time(Duration logged_delay) const {
   const bool has_arrival_time = logged_delay > -kMinRmcTime || logged_delay % 1ms != 0s;
-  if (has_arrival_time)
-    return compute_fraction(compute_fraction(log_time_ + clocks_.realtime - clocks_.raw) -
-                            logged_delay);
+  if (has_arrival_time) return log_time_ + clocks_.realtime - clocks_.raw - logged_delay;
   const Duration rmc_time = -logged_delay;
   // ts2phc also logs sentences that it does not use, such as those with a wrong checksum.
   if (!rmc_sentence_ || (rmc_time - rmc_sentence_->time_in_minute) % 1min != 0s ||
       rmc_sentence_->log_time > log_time_)
     return std::nullopt;
-  return compute_fraction(rmc_time + (log_time_ - rmc_sentence_->log_time));
+  return rmc_time + (log_time_ - rmc_sentence_->log_time);
 }
 
 void Ts2phcParser::add_edge(Duration clock_time) {
@@ -200,8 +201,10 @@ void Ts2phcParser::add_edge(Duration clock_time) {
 
 FeederEvent Ts2phcParser::make_event(const std::string& clock_name, Duration clock_time,
                                      Duration true_time) {
-  const std::optional<Doubt> doubt =
-      find_doubt(std::exchange(nmea_phase_, {}), measure_handling_delay(clock_time));
+  const Duration handling_delay = measure_handling_delay(clock_time);
+  std::optional<Doubt> doubt = find_doubt(std::exchange(nmea_phase_, {}), handling_delay);
+  if (!doubt) doubt = find_shifted_second(true_time, handling_delay);
+  nmea_time_.reset();
   const std::optional<PulseReport> counted = counter_.count_pulse(clock_time, log_time_);
   const bool is_ambiguous = std::exchange(is_ambiguous_, false);
   const std::string loss_reason = std::exchange(loss_reason_, {});
@@ -243,8 +246,8 @@ std::optional<FeederEvent> Ts2phcParser::check_edge(const PulseReport& pulse) co
       skipped_edge_time_ &&
       compute_fraction(*skipped_edge_time_ - pulse.clock_time) > kMaxPulseWidth;
   // ts2phc 4.4 skips only an edge that follows RMC, so it may take both.
-  const bool follows_used_edge =
-      options_.stamps_both_edges && edge_interval_ > 0s && edge_interval_ < 1s - kMaxPulseWidth;
+  const bool follows_used_edge = (options_.stamps_both_edges || !options_.has_clock) &&
+                                 edge_interval_ > 0s && edge_interval_ < 1s - kMaxPulseWidth;
   const bool is_second_edge = follows_used_edge && edge_interval_ <= kMaxPulseWidth;
   const bool may_be_second_edge = options_.stamps_both_edges && !skipped_edge_time_ &&
                                   (!edge_interval_ || *edge_interval_ > 1s + kPhaseMargin);
@@ -306,6 +309,21 @@ std::optional<Ts2phcParser::Doubt> Ts2phcParser::find_doubt(std::optional<Durati
   return Doubt{
       "ts2phc may be 1 s off: it misreads the fraction of the RMC time; set the receiver to one "
       "RMC sentence per second",
+      false};
+}
+
+// ts2phc logs its NMEA time before it adds ts2phc.nmea_delay and the UTC offset.
+std::optional<Ts2phcParser::Doubt> Ts2phcParser::find_shifted_second(
+    Duration true_time, Duration handling_delay) const {
+  if (options_.nmea_delay || options_.has_clock || !nmea_time_) return std::nullopt;
+  const Duration fraction_error = rmc_sentence_ ? rmc_sentence_->fraction_error : 0s;
+  const Duration rmc_time = std::chrono::floor<std::chrono::seconds>(
+      std::clamp(*nmea_time_, Duration{}, kMaxPulseTime) + fraction_error - handling_delay);
+  if (true_time == rmc_time + 1s + leap_table_.get_last_offset_s(rmc_time) * 1s)
+    return std::nullopt;
+  return Doubt{
+      "ts2phc may be 1 s off: its second does not follow from the RMC sentence and tzdata; correct "
+      "ts2phc.nmea_delay, or start ts2phc together with the feeder",
       false};
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 
+#include "core/timescale.hpp"
 #include "feeder/feeder_event.hpp"
 #include "feeder/pulse_counter.hpp"
 #include "feeder/ts2phc_options.hpp"
@@ -12,6 +13,9 @@ namespace synctree {
 
 class Ts2phcParser {
  public:
+  Ts2phcParser() = default;
+  explicit Ts2phcParser(LeapTable leap_table) : leap_table_(std::move(leap_table)) {}
+
   /// An unknown line is a loss. Throws `InputError` if the log has pulses of two clocks.
   [[nodiscard]] FeederEvent parse_line(const std::string& line, const HostClocks& clocks);
 
@@ -46,6 +50,9 @@ class Ts2phcParser {
   [[nodiscard]] std::optional<FeederEvent> check_edge(const PulseReport& pulse) const;
   [[nodiscard]] std::optional<Doubt> find_doubt(std::optional<Duration> nmea_phase,
                                                 Duration handling_delay) const;
+  /// Compares the `true_time` of a log without options with the time of its RMC sentence.
+  [[nodiscard]] std::optional<Doubt> find_shifted_second(Duration true_time,
+                                                         Duration handling_delay) const;
   /// Returns the time from the edge at `clock_time` to its log line, or 0 if that is unknown.
   [[nodiscard]] Duration measure_handling_delay(Duration clock_time) const;
   /// Counts `pulse`, and refuses it if there is a `doubt`.
@@ -56,9 +63,10 @@ class Ts2phcParser {
   [[nodiscard]] FeederEvent release_mislabelled_pulse(bool has_steered);
   void add_edge(Duration clock_time);
   [[nodiscard]] std::optional<int> find_phc_index() const;
-  /// Returns `nmea_phase_` for version 4's "nmea delay" message; empty if the log does not give it.
-  [[nodiscard]] std::optional<Duration> find_nmea_phase(Duration logged_delay) const;
+  /// Returns `nmea_time_` for version 4's "nmea delay" message; empty if the log does not give it.
+  [[nodiscard]] std::optional<Duration> find_nmea_time(Duration logged_delay) const;
 
+  LeapTable leap_table_;
   Ts2phcOptions options_;
   PulseCounter counter_;
   HostClocks clocks_;
@@ -70,6 +78,7 @@ class Ts2phcParser {
   std::optional<Duration> clock_time_;      ///< Version 4 logs it before the offset.
   /// The fraction of a second in ts2phc's NMEA time at the next pulse.
   std::optional<Duration> nmea_phase_;
+  std::optional<Duration> nmea_time_;        ///< That whole time, in UTC. Only version 4 logs it.
   std::optional<RmcSentence> rmc_sentence_;  ///< The last one in the log.
   std::optional<Duration> edge_time_;        ///< Of the last edge that ts2phc did not skip.
   std::optional<Duration> edge_interval_;    ///< From the one before.

@@ -77,6 +77,24 @@ void FaultDetector::measure_abrupt_step(const SourceObservation& source) {
       Interval{gap_ns, gap_ns}.widen(2 * earlier_set.get_radius_ns()).clamp(step_ns.get_midpoint());
 }
 
+// Each set is narrow at one end at a time, so two of them can conflict and never be disjoint.
+bool FaultDetector::track_joint_set(const TimeSet& source_set, const TimeSet& own_set) {
+  const TimeSet set = source_set.extrapolate(own_set.get_anchor());
+  if (2 * std::abs(set.compute_offset_ns(own_set).get_midpoint()) <=
+      std::max(set.get_radius_ns(), own_set.get_radius_ns())) {
+    joint_set_.reset();
+  } else if (!joint_set_) {
+    joint_set_ = std::make_unique<PhaseSet<ReferenceTime>>(own_set);
+  }
+  return joint_set_ != nullptr;
+}
+
+bool FaultDetector::empties_joint_set(const TimeSet& set) {
+  if (!joint_set_ || joint_set_->apply_box(set)) return false;
+  joint_set_.reset();
+  return true;
+}
+
 void FaultDetector::cancel_measurement() {
   if (step_tracker_) step_.size_ns = std::exchange(step_tracker_, {})->get_earlier_step_ns();
 }
@@ -165,7 +183,8 @@ TimeSet FaultDetector::widen_for_ramp(const TimeSet& set, MonotonicTime now,
                            set.get_limits(), set.get_assurance()});
 }
 
-void WidthRestorer::add_source(const FaultDetector& source) {
+void WidthRestorer::add_source(const FaultDetector& source, bool is_answering) {
+  if (is_answering) floor_deficit_ns_ = std::max(floor_deficit_ns_, source.floor_deficit_ns_);
   source_width_ns_ = std::min(source_width_ns_, source.min_width_ns_);
   link_deficit_ns_ = std::max(link_deficit_ns_, source.width_deficit_ns_);
 }
@@ -175,11 +194,11 @@ TimeSet WidthRestorer::widen_set(const TimeSet& set) {
   // A wide source says nothing about a checkpoint that a narrower one gave.
   min_width_ns_ =
       std::min(std::max(min_width_ns_, width_ns), std::exchange(source_width_ns_, HUGE_VAL));
-  const double deficit_ns = min_width_ns_ - width_ns;
+  const double deficit_ns = std::fdim(min_width_ns_, width_ns);
   const double link_deficit_ns = std::exchange(link_deficit_ns_, 0);
-  if (deficit_ns <= 0) return set;
-  return set.compute_hull(
-      set.cover_jump(deficit_ns / 2 + kDeficitGain * std::min(deficit_ns, link_deficit_ns)));
+  const double widening_ns = (deficit_ns + std::exchange(floor_deficit_ns_, 0)) / 2 +
+                             kDeficitGain * std::min(deficit_ns, link_deficit_ns);
+  return widening_ns > 0 ? set.compute_hull(set.cover_jump(widening_ns)) : set;
 }
 
 }  // namespace synctree

@@ -45,10 +45,18 @@ class FaultDetector {
     min_width_ns_ = is_first ? width_ns : std::min(min_width_ns_, width_ns);
   }
   /// Takes the width of the link's set, and that which one unqueued exchange gives it.
-  void add_link_width(double width_ns, double unqueued_width_ns) {
+  /// `floor_width_ns` is that of an exchange at a floor that may be false, and else 0.
+  void add_link_width(double width_ns, double unqueued_width_ns, double floor_width_ns) {
+    floor_deficit_ns_ = std::fdim(floor_width_ns, std::max(width_ns, unqueued_width_ns));
     width_deficit_ns_ = std::fdim(unqueued_width_ns, width_ns);
     has_lost_half_width_ = 2 * width_deficit_ns_ > unqueued_width_ns;
   }
+
+  /// Rule 4. Keeps a joint set, and returns true, while the two sets' middles are far apart.
+  [[nodiscard]] bool track_joint_set(const TimeSet& source_set, const TimeSet& own_set);
+  /// Returns whether `set` empties the joint set, which then ends. It is false without one.
+  [[nodiscard]] bool empties_joint_set(const TimeSet& set);
+  void discard_joint_set() { joint_set_.reset(); }
 
   /// Returns to the step from before an unfinished measurement.
   void cancel_measurement();
@@ -90,8 +98,10 @@ class FaultDetector {
   std::optional<double> abrupt_step_ns_;  ///< Of the running measurement.
   double min_width_ns_ = HUGE_VAL;
   double width_deficit_ns_ = 0;
+  double floor_deficit_ns_ = 0;  ///< What the set lacks beyond `width_deficit_ns_`.
   bool has_lost_half_width_ = false;
   std::unique_ptr<Compression> compression_;
+  std::unique_ptr<PhaseSet<ReferenceTime>> joint_set_;
   std::unique_ptr<StepTracker> step_tracker_;
   std::unique_ptr<RampTracker> ramp_tracker_;
 };
@@ -100,13 +110,14 @@ class FaultDetector {
 class WidthRestorer {
  public:
   /// Call it for each source that narrows the next set.
-  void add_source(const FaultDetector& source);
+  void add_source(const FaultDetector& source, bool is_answering);
   [[nodiscard]] TimeSet widen_set(const TimeSet& set);
 
  private:
   double min_width_ns_ = 0;
   double source_width_ns_ = HUGE_VAL;
   double link_deficit_ns_ = 0;
+  double floor_deficit_ns_ = 0;
 };
 
 }  // namespace synctree

@@ -1,5 +1,8 @@
 #include "integrity/majority.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace synctree {
 namespace {
 
@@ -9,12 +12,33 @@ bool has_majority(std::span<const Vote> votes, double time_ns) {
   for (const Vote& vote : votes) {
     const auto share_count =
         vote.branch == 0 ? 1 : std::ranges::count(votes, vote.branch, &Vote::branch);
-    lead += (vote.time_ns.contains(time_ns) ? 1.0 : -1.0) / static_cast<double>(share_count);
+    lead += (vote.supports({time_ns, time_ns}) ? 1.0 : -1.0) / static_cast<double>(share_count);
   }
   return lead > kRoundingMargin;
 }
 
 }  // namespace
+
+void ConflictLog::review_votes(std::span<Vote> votes) {
+  const std::vector<Conflict> earlier_conflicts = std::exchange(conflicts_, {});
+  for (Vote& vote : votes) {
+    for (const Vote& other : votes) {
+      const Conflict present{{vote.set_id, other.set_id}, vote.time_ns + other.time_ns.scale(-1)};
+      const auto earlier =
+          std::ranges::find(earlier_conflicts, present.set_ids, &Conflict::set_ids);
+      const bool persists = earlier != earlier_conflicts.end() &&
+                            present.offset_ns.contains(earlier->offset_ns.get_midpoint());
+      if (!present.offset_ns.contains(0)) {
+        const bool is_wider =
+            persists && present.offset_ns.get_width() > earlier->offset_ns.get_width();
+        conflicts_.push_back(is_wider ? *earlier : present);
+      } else if (persists) {
+        conflicts_.push_back(*earlier);
+        vote.is_void |= vote.is_refused;
+      }
+    }
+  }
+}
 
 std::optional<Interval> find_majority(std::span<const Vote> votes) {
   std::optional<Interval> majority;

@@ -144,9 +144,12 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
     }
   }
   narrow_set(now, composed);
+  // A round trip below the floor is a timestamp error only until the link contradicts its limits.
+  const double margin_ns = link.compute_margin_ns();
   detector_.add_link_width(
       2 * std::min(link_set->get_radius_ns(), record_.set.value().get_radius_ns()),
-      link.compute_margin_ns() + estimate_round_trip_ns());
+      margin_ns + estimate_round_trip_ns(),
+      link.has_contradiction() ? margin_ns + link.get_floor_ns() : 0);
 
   record_.inherited_hull.reset();
   record_.followed_set.reset();
@@ -254,6 +257,7 @@ void SourceBound::restart_set() {
     refused->refused_set = set.intersect(refused->refused_set.value_or(set)).value_or(set);
   }
   polygon_.reset();
+  detector_.discard_joint_set();
   end_compression();
 }
 

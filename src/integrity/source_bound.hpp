@@ -134,7 +134,10 @@ class SourceBound {
   [[nodiscard]] TimeSet widen_for_compression(OscillatorTime now, const TimeSet& set) const;
   [[nodiscard]] SourceRecord export_record() const;
   /// Returns what the node must cover of a truechimer that disagrees with `own_set`, or did so.
-  [[nodiscard]] std::optional<TimeSet> update_disagreement(const TimeSet& own_set);
+  [[nodiscard]] std::optional<TimeSet> update_disagreement(const TimeSet& own_set,
+                                                           const SourceBound* active);
+  /// Returns a truechimer's time at its newest exchange, before an uncertain rate has widened it.
+  [[nodiscard]] TimeSet compute_unaged_set() const;
   [[nodiscard]] bool is_surveying() const;
   /// Returns the round trip without queueing, as far as a floor or a survey shows it.
   [[nodiscard]] double estimate_round_trip_ns() const;

@@ -148,8 +148,16 @@ void SourceBound::review_repair(MonotonicTime now) {
   refused.refusal.record_offset(set, compute_margin_ns(), *expected_set);
 }
 
+TimeSet SourceBound::compute_unaged_set() const {
+  const std::optional<LinkSet> link_set = link_ && polygon_ && !record_.followed_set
+                                              ? link_->compute_set(link_->get_exchange_time())
+                                              : std::nullopt;
+  return link_set ? compose_link(*link_set) : record_.followed_set.value_or(record_.set.value());
+}
+
 // Rule 4. A queue widens a set until it overlaps, which is no evidence of agreement.
-std::optional<TimeSet> SourceBound::update_disagreement(const TimeSet& own_set) {
+std::optional<TimeSet> SourceBound::update_disagreement(const TimeSet& own_set,
+                                                        const SourceBound* active) {
   if (!is_truechimer() || !is_answering_) set_disagreement({});
   if (!is_truechimer()) return std::nullopt;
   const TimeSet set = record_.followed_set.value_or(record_.set.value());
@@ -158,6 +166,11 @@ std::optional<TimeSet> SourceBound::update_disagreement(const TimeSet& own_set) 
       set_disagreement(offset_ns);
     return set;
   }
+  if (detector_.track_joint_set(set, own_set) &&
+      (detector_.empties_joint_set(own_set) || detector_.empties_joint_set(compute_unaged_set()) ||
+       (active != nullptr && active->is_truechimer() &&
+        detector_.empties_joint_set(active->compute_unaged_set()))))
+    set_disagreement(set.compute_offset_ns(own_set));
   const std::optional<Interval> offset_ns = get_disagreement_ns();
   if (!offset_ns) return std::nullopt;
   // A link whose floor or calibration has ended may no longer be able to exclude the offset.

@@ -8,6 +8,7 @@
 #include "integrity/combiner_record.hpp"
 #include "integrity/edit_step.hpp"
 #include "integrity/frequency_reference.hpp"
+#include "integrity/majority.hpp"
 #include "integrity/source_bound.hpp"
 #include "proof/edit_log.hpp"
 
@@ -180,6 +181,7 @@ class SourceCombiner {
   std::vector<Interval> objections_ns_;  ///< Since the last `decide_time`.
   double parent_objection_ns_ = 0;       ///< The largest of a parent that has given no set yet.
   EditStep edit_step_;
+  ConflictLog conflicts_;  ///< Before the first lock.
 };
 
 }  // namespace synctree

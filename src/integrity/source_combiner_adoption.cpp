@@ -1,5 +1,4 @@
 // How a source combiner gets a time that its checkpoint does not support: rules 5 and 7.
-#include "integrity/majority.hpp"
 #include "integrity/source_combiner.hpp"
 
 namespace synctree {
@@ -28,14 +27,18 @@ void SourceCombiner::apply_majority(Instant now) {
     const TimeSet set = source->polygon_->compute_box(now.oscillator);
     if (voters.empty()) origin = set.compute_midpoint().time;
     voters.push_back(source);
-    votes.push_back({set.compute_error_ns(origin), source->served_.branch});
+    votes.push_back({set.compute_error_ns(origin),
+                     source->served_.branch,
+                     {source->record_.key, source->set_start_},
+                     source->is_suspect()});
   }
+  conflicts_.review_votes(votes);
   const std::optional<Interval> majority_ns = find_majority(votes);
   has_majority_ = majority_ns || voters.empty();
   for (std::size_t index = 0; index < voters.size(); ++index) {
     SourceBound& voter = *voters[index];
 
-    if (majority_ns && majority_ns->overlaps(votes[index].time_ns)) {
+    if (majority_ns && votes[index].supports(*majority_ns)) {
       // A lone vote is its own majority, which is no evidence against a refusal. A conflicting
       // source has a horizon to vote again, from when both can have a grandmaster.
       const bool awaits_conflicting_source = is_single_vote(votes) &&

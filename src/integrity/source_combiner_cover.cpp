@@ -17,7 +17,7 @@ void SourceCombiner::transfer_disagreement(const SourceBound* active) {
 // Rule 10.
 TimeSet SourceCombiner::restore_width(const TimeSet& set) {
   for (const SourceBound* source : sources_) {
-    if (may_narrow(*source)) width_restorer_.add_source(source->detector_);
+    if (may_narrow(*source)) width_restorer_.add_source(source->detector_, source->is_answering_);
   }
   return width_restorer_.widen_set(set);
 }

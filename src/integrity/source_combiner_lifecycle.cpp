@@ -173,6 +173,7 @@ void SourceCombiner::handle_oscillator_jump(double max_jump_ns, JumpKind kind) {
     if (source->link_) source->link_->handle_jump(kind);
     source->has_recent_pulse_ = false;
     source->detector_.end_measurement();
+    source->detector_.discard_joint_set();
     source->end_compression();
     source->record_.convert_sets([&](const TimeSet& set) { return set.cover_jump(max_jump_ns); });
     if (source->is_truechimer() && kind == JumpKind::kPhaseAndRate) {

@@ -95,7 +95,7 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
   const TimeSet own_set = agreed_set_ ? common_set : restore_width(common_set);
   ServedTime served{.time = own_set, .withdrawal_count = state_.withdrawal_count};
   for (SourceBound* source : sources_) {
-    const std::optional<TimeSet> set = source->update_disagreement(common_set);
+    const std::optional<TimeSet> set = source->update_disagreement(common_set, active);
     if (!set) continue;
     served.time = served.time.compute_hull(*set);
     has_alarm_ = has_disagreement_ = true;

@@ -105,6 +105,10 @@ class LinkBound {
   [[nodiscard]] std::uint32_t get_floor_change_count() const { return floor_change_count_; }
   /// Counts the times that round trips refuted the declared or the surveyed floor.
   [[nodiscard]] std::uint32_t get_refutation_count() const { return refutation_count_; }
+  /// Returns whether any exchange has contradicted the limits, even one that was only dropped.
+  [[nodiscard]] bool has_contradiction() const {
+    return drop_time_ || low_exchange_ || break_count_ > 0;
+  }
   /// Returns the local time of the exchange that entered the set last.
   [[nodiscard]] OscillatorTime get_exchange_time() const { return exchange_time_; }
   /// Returns the round trip that the set rests on.

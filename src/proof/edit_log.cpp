@@ -44,6 +44,10 @@ void EditLog::add_shift(double shift_ns) {
   // means no shift. The sum of two such increments stays below the modulus.
   constexpr std::uint32_t kRandomShiftRange = 1U << 27U;
   if (shift_ns >= kMaxDeclarationErrorNs) record_.shift_sum += process_id_ % kRandomShiftRange;
+  if (shift_ns <= kMaxDeclarationErrorNs) return;
+  while (record_.max_shift_exponent < kMaxShiftExponent &&
+         std::ldexp(1e9, record_.max_shift_exponent) < shift_ns)
+    ++record_.max_shift_exponent;
 }
 
 void EditLog::add_revocation(RevocationOrigin origin) {

@@ -13,6 +13,7 @@ struct EditRecord {
   EditTime configured_time_ms = 0;  ///< The `limits_edit_time_ms` that the two above account for.
   std::uint32_t shift_sum = 0;
   bool is_undated = false;  ///< The node has had no time since its last revocation.
+  std::uint8_t max_shift_exponent = 0;
 
   friend bool operator==(const EditRecord&, const EditRecord&) = default;
 };
@@ -42,9 +43,9 @@ class EditLog {
   [[nodiscard]] std::optional<EditTime> get_time() const { return now_; }
   [[nodiscard]] const EditRecord& get_record() const { return record_; }
   [[nodiscard]] Premises get_premises() const {
-    return {process_id_,      revocation_count_,          record_.limit_digest,
-            implied_digest_,  record_.revocation_time_ms, record_.edit_time_ms,
-            record_.shift_sum};
+    return {process_id_,       revocation_count_,          record_.limit_digest,
+            implied_digest_,   record_.revocation_time_ms, record_.edit_time_ms,
+            record_.shift_sum, record_.max_shift_exponent};
   }
 
  private:

@@ -26,6 +26,10 @@ std::optional<Revocation> ParentPremises::update_premises(const Premises& premis
   // A parent that has not noticed its own edit has not added its shift either.
   if (revocation.origin != RevocationOrigin::kLocal)
     revocation.shift_ns = std::min(revocation.shift_ns, shift * kShiftUnitNs);
+  const int exponent = std::min<int>(premises.max_shift_exponent, kMaxShiftExponent);
+  if (exponent > 0 && (revocation.shift_ns == kMaxDeclarationErrorNs ||
+                       premises.max_shift_exponent != earlier.max_shift_exponent))
+    revocation.shift_ns = std::max(kMaxDeclarationErrorNs, std::ldexp(1e9, exponent));
   return revocation;
 }
 

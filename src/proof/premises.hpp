@@ -29,6 +29,7 @@ inline constexpr EditTime kMaxEditTime = (EditTime{1} << 48) - 1;
 
 /// The unit of `Premises::shift_sum`.
 inline constexpr double kShiftUnitNs = 128;
+inline constexpr int kMaxShiftExponent = 32;
 
 /// Lost files can only lower the two times, and a lower time revokes nothing.
 struct Premises {
@@ -43,6 +44,9 @@ struct Premises {
   /// Advances, modulo 2^32, by as much as each revocation can move the server's time. It starts at
   /// a random value. A wrong value can cost a lock or a detection, but narrows no set.
   std::uint32_t shift_sum = 0;
+  /// No revocation has moved the server's time by more than 2 to this power, in seconds. It is 0
+  /// until one exceeds `kMaxDeclarationErrorNs`, as a refuted second can.
+  std::uint8_t max_shift_exponent = 0;
   /// The fields have the meaning of release 0.7.0. See ptp/wire/version_1_adapter.hpp.
   bool is_version_1 = false;
 

@@ -59,10 +59,11 @@ SYNCTREE_DEFINE_FIELDS(SourceLimits, oscillator, max_timestamp_error_ns, path, d
                        max_error_ns, max_steering_ppb, allows_holdover, tai_offset_s, remote_clock,
                        holdover_budget_ns, no_synctree_ancestor, driver, frequency_reference)
 SYNCTREE_DEFINE_FIELDS(Premises, process_id, revocation_count, limit_digest, implied_digest,
-                       revocation_time_ms, edit_time_ms, shift_sum, is_version_1)
+                       revocation_time_ms, edit_time_ms, shift_sum, max_shift_exponent,
+                       is_version_1)
 SYNCTREE_DEFINE_FIELDS(ParentPremises, last, known_time_ms, shift_base)
 SYNCTREE_DEFINE_FIELDS(EditRecord, limit_digest, revocation_time_ms, edit_time_ms,
-                       configured_time_ms, shift_sum, is_undated)
+                       configured_time_ms, shift_sum, is_undated, max_shift_exponent)
 SYNCTREE_DEFINE_FIELDS(Refusal, offset_ns, margin_ns, has_new_margin, is_adoptable, is_corroborated,
                        has_jumped, conflicting_keys, explained_ns)
 SYNCTREE_DEFINE_FIELDS(LoweredFloor, min_round_trip_ns, max_round_trip_ns)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/crc.hpp>
 #include <cmath>
 #include <filesystem>
 
@@ -52,7 +53,8 @@ nlohmann::json format_route(const RouteCalibration& route) {
 constexpr auto kAddedKeys = std::to_array<std::string_view>(
     {"source_keys", "queueing_ns", "holdover_budget_ns", "no_synctree_ancestor", "driver",
      "frequency_reference", "max_round_trip_change_ns", "cooling_allowance_ns", "premises",
-     "is_adoptable", "is_corroborated", "has_jumped", "conflicting_keys", "explained_ns"});
+     "is_adoptable", "is_corroborated", "has_jumped", "conflicting_keys", "explained_ns",
+     "max_shift_exponent"});
 
 /// Throws unless `value` has each key of `expected`, at any depth. A later release may add keys,
 /// and only a damaged name gives both a missing key and an unknown one.
@@ -114,6 +116,21 @@ RouteCalibrations parse_calibrations(const nlohmann::json& json) {
       throw InputError("the delays of a calibration must add up to at most its floor_ns");
   }
   return routes;
+}
+
+constexpr const char* kDigestKey = "digest";
+
+std::uint32_t compute_digest(const Declarations& declarations) {
+  const std::string text = nlohmann::json(declarations).dump();
+  boost::crc_32_type checksum;
+  checksum.process_bytes(text.data(), text.size());
+  return checksum.checksum();
+}
+
+/// Null if the file has none.
+nlohmann::json read_digest(const std::string& path) {
+  auto json = nlohmann::json::parse(read_input_file(path, kMaxStateFileSize), nullptr, false);
+  return json.is_object() ? json[kDigestKey] : nullptr;
 }
 
 }  // namespace
@@ -193,6 +210,23 @@ bool extend_state_file(const std::string& path, const SavedState& state) try {
   return write(file.get(), padding.data(), padding.size()) == std::ssize(padding);
 } catch (const std::system_error&) {
   return false;
+}
+
+bool mark_legacy_file(const std::string& path, const SavedState& measurements,
+                      const Declarations& declarations) try {
+  if (read_digest(path) == compute_digest(declarations)) return true;
+  auto json = nlohmann::json::parse(format_state_file(measurements));
+  for (const char* key : {"declarations", "integrity", "edits", "file_id"}) json.erase(key);
+  json[kDigestKey] = compute_digest(declarations);
+  overwrite_file_durably(path, json.dump() + '\n');
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+bool matches_legacy_file(const std::string& path, const Declarations& declarations) {
+  const nlohmann::json digest = read_digest(path);
+  return digest.is_null() || digest == compute_digest(declarations);
 }
 
 bool overwrite_state_file(const std::string& path, const SavedState& state) try {

@@ -10,6 +10,7 @@
 
 #include "clock/published_clock.hpp"
 #include "daemon/config/config_reload.hpp"
+#include "daemon/config/leap_table_file.hpp"
 #include "daemon/config/lock_feasibility.hpp"
 #include "daemon/control/frequency_client.hpp"
 #include "daemon/control/neighbor_json.hpp"
@@ -214,6 +215,11 @@ void recall_clients(const CommandOptions& options, const std::string& clients_pa
 void feed_reference(const CommandOptions& options, const std::string& program,
                     const LeaseRequest& utc_data) {
   Ts2phcParser ts2phc;
+  try {
+    ts2phc = Ts2phcParser(read_leap_table(kDefaultLeapTablePath));
+  } catch (const InputError&) {
+    // The built-in table applies, and the daemon raises an alarm before that ends.
+  }
   GpsdParser gpsd;
   // While the daemon is paused, later pulses must not wait in the pipe.
   const ControlClient client(create_client(options).get_socket_path(), kMinReplyTimeout);

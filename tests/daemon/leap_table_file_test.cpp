@@ -1,4 +1,4 @@
-#include "daemon/reference/leap_table_file.hpp"
+#include "daemon/config/leap_table_file.hpp"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

@@ -118,11 +118,19 @@ TEST_F(LegacyStateFileTest, FullDiskKeepsNoDiscardedCalibration) {
   EXPECT_TRUE(run_saver(kBlockSize).calibrations.empty());
 }
 
-// The file has no room for its declarations. With a fix, the count is 0.
-TEST_F(LegacyStateFileTest, KnownFailureFullDiskKeepsTheCalibrationOfACorrectedLimit) {
-  const SavedState state = run_saver(kBlockSize);
+TEST_F(LegacyStateFileTest, FullDiskKeepsNoCalibrationOfACorrectedLimit) {
+  ASSERT_EQ(run_saver(kBlockSize).calibrations.size(), 1);
   config.node.parents[0].path.max_asymmetry_change_ns = 900;
-  EXPECT_EQ(state.restrict_to(make_declarations(config)).calibrations.size(), 1);
+  EXPECT_TRUE(load_saved_state(config).calibrations.empty());
+  // The digest of the corrected limits must not vouch for the earlier calibration.
+  const SavedState state = run_saver(kBlockSize);
+  EXPECT_TRUE(state.calibrations.empty());
+  EXPECT_EQ(state.frequency_ppb, 7);
+}
+
+TEST_F(LegacyStateFileTest, UnwritableFileWithoutADigestIsDeleted) {
+  EXPECT_TRUE(run_saver(0).calibrations.empty());
+  EXPECT_FALSE(std::filesystem::exists(config.state_file_path));
 }
 
 }  // namespace

@@ -115,6 +115,30 @@ TEST_F(Ts2phcLog, NoNmeaDelayGivesAWrongSecond) {
   }
 }
 
+TEST_F(Ts2phcLog, LogWithoutOptionsGivesNoWrongSecond) {
+  for (Duration delay_option = -2125ms; delay_option < 2140ms; delay_option += 50ms) {
+    parser = {};
+    nmea_delay = delay_option;
+    const FeederEvent event = send_pulses(5, 8);
+    const bool is_right = delay_option > -900ms && delay_option < 100ms;
+    EXPECT_EQ(is_accepted(event), is_right) << delay_option.count();
+    EXPECT_EQ(get_offset(event) == 0s, is_right) << delay_option.count();
+  }
+}
+
+TEST_F(Ts2phcLog, LogWithoutOptionsIsComparedWithTheLeapTable) {
+  parser = Ts2phcParser({.leaps = {{kStartTime - 24h, 38}}});
+  EXPECT_THAT(send_pulses(1, 3).loss_reason, HasSubstr("tzdata"));
+}
+
+TEST_F(Ts2phcLog, LogWithoutOptionsGivesNoSecondEdge) {
+  parser = {};
+  nmea_delay = 0s;
+  send_rmc(0s, 300ms);
+  EXPECT_TRUE(is_accepted(send_edge(1s)));
+  EXPECT_FALSE(is_accepted(send_edge(1100ms)));
+}
+
 TEST_F(Ts2phcLog, CorrectNmeaDelayWithALatePulseEventIsRefused) {
   start_version_4_4(100ms);
   send_rmc(0s, 150ms);
@@ -250,6 +274,7 @@ TEST_F(Ts2phcLog, OnlyAPiServoWithSmallGainsIsKnown) {
   for (const auto& [message, is_unknown] :
        {std::pair{"PI servo: sync interval 1.000 kp 0.700 ki 0.300000", false},
         {"PI servo: sync interval 1.000 kp 0.900 ki 0.300000", true},
+        {"linreg: points 4 slope 1.0 intercept 0 err 0", true},
         {"config item (null).clock_servo is 1", true}}) {
     start_ts2phc();
     std::ignore = parse_message(message);

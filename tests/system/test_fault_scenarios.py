@@ -92,21 +92,40 @@ def test_median_violation_count_over_seeds(name, promise, max_median, seed_count
 
 
 @pytest.mark.parametrize(
-    "name, ceilings, seed_count",
-    [("failover-in-small-disagreement", {"bound": 1}, 12), ("sweep-3-2221", {"relock": 19}, 4)],
+    "name, ceilings, first_seed, seed_count",
+    [
+        ("timing-dependent/sweep-3-2221", {"relock": 19}, 100, 4),
+        ("broken-limits/own-step-in-cut-off-ring", {"relock": 1}, 8, 6),
+    ],
 )
-def test_open_bug_shows_only_with_few_packet_timings(name, ceilings, seed_count, tmp_path):
+def test_open_bug_shows_only_with_few_packet_timings(
+    name, ceilings, first_seed, seed_count, tmp_path
+):
     """Any change in the order of packets moves these failures from one seed to another."""
     failure_count = 0
     for index in range(seed_count):
-        options = [f"--seed={100 + index}"] if index else []
-        path = f"timing-dependent/{name}.toml"
+        options = [f"--seed={first_seed + index}"] if index else []
+        path = f"{name}.toml"
         violations = simulate_scenario(path, tmp_path, *options, expected_status=None)["violations"]
         assert all(count <= ceilings.get(key, 0) for key, count in violations.items()), options
         failure_count += any(violations.values())
     assert failure_count <= seed_count / 2
     if failure_count:
         pytest.xfail(f"{failure_count} of {seed_count} seeds violate {', '.join(ceilings)}")
+
+
+@pytest.mark.parametrize("seed", [13, 15, 22, 33, 35, 36])
+def test_small_disagreement_of_two_grandmasters_is_covered(seed, tmp_path):
+    scenario = "broken-limits/failover-in-small-disagreement.toml"
+    assert not any(simulate_scenario(scenario, tmp_path, "--seed", seed)["violations"].values())
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_client_ports_fail_over_between_ethernet_grandmasters(seed, tmp_path):
+    scenario = "faults/ethernet-grandmasters.toml"
+    report = simulate_scenario(scenario, tmp_path, "--seed", seed, "--trace", "relay")
+    assert report["final_unlocked_count"] == 0
+    assert {"gm-a", "gm-b"} <= {row.parent for row in read_trace(tmp_path) if row.state == "locked"}
 
 
 @pytest.mark.parametrize("seed", [3, 4, 5])

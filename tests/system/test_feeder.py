@@ -386,12 +386,7 @@ def test_changed_second_is_refused_after_a_feeder_restart_until_a_reset(
     daemon.wait_for_status(state="locked")
 
 
-DENIAL_MARK = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a denial cannot state more than 256 s"
-)
-
-
-@pytest.mark.parametrize("has_holdover_budget", [pytest.param(False, marks=DENIAL_MARK), True])
+@pytest.mark.parametrize("has_holdover_budget", [False, True])
 @pytest.mark.parametrize("daemon", ["grandmaster"], indirect=True)
 def test_clients_cover_a_refutation_beyond_any_declaration(
     network, daemon, receiver, namespace_prefix, has_holdover_budget
@@ -411,8 +406,7 @@ def test_clients_cover_a_refutation_beyond_any_declaration(
     wait_until(lambda: radio.get_status()["bound_ns"] >= 256e9, "the radio revokes its time")
     time.sleep(2)
     assert daemon.get_status()["bound_ns"] > error_s * 1e9
-    if any(client.get_status()["bound_ns"] < error_s * 1e9 for client in (relay, radio)):
-        pytest.fail("a client's bound does not cover the refutation")
+    assert all(client.get_status()["bound_ns"] > error_s * 1e9 for client in (relay, radio))
 
 
 @pytest.mark.parametrize("has_moved", [False, True])
@@ -668,15 +662,20 @@ def test_feeder_refuses_a_doubtful_pulse_of_ts2phc(feed_ts2phc_log):
         assert "receives pulses" not in log
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a log may lack the options")
+@pytest.mark.parametrize("error_s", [-1, 0, 1])
 @pytest.mark.usefixtures("feed_ts2phc_log")
-def test_feeder_that_joins_ts2phc_4_uses_no_unconfirmed_pulse(radio):
-    log_time_s = time.monotonic() - time.time() % 1
-    messages = [*make_version_4_log()[:-1], "/dev/ptp0 offset          7"]
+def test_feeder_that_joins_ts2phc_4_uses_no_shifted_second(radio, error_s):
+    time_s = time.time()
+    log_time_s = time.monotonic() - time_s % 1
+    messages = [
+        f"adding tstamp {int(time_s) + UTC_OFFSET_S}.000000007 to clock /dev/ptp0",
+        "nmea delay: 250000000 ns",
+        f"/dev/ptp0 offset {7 - error_s * 10**9}",
+    ]
     text = "".join(f"ts2phc[{log_time_s:.3f}]: {message}\n" for message in messages)
     log = radio.run_ctl("reference", "feed", "ts2phc", input=text, expected_status=1).stderr
-    if "receives pulses" in log:
-        pytest.fail("ts2phc.nmea_delay may have changed the second of this pulse")
+    assert ("does not follow from the RMC sentence" in log) == (error_s != 0)
+    assert ("receives pulses" in log) == (error_s == 0)
 
 
 def test_feeder_counts_the_seconds_of_doubtful_pulses(feed_ts2phc_log):

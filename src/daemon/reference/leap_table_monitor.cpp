@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "daemon/config/leap_table_file.hpp"
 #include "daemon/event_log.hpp"
-#include "daemon/reference/leap_table_file.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {

@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "daemon/config/leap_table_file.hpp"
 #include "daemon/control/control_client.hpp"
 #include "daemon/event_log.hpp"
-#include "daemon/reference/leap_table_file.hpp"
 #include "linux/posix_clock.hpp"
 
 namespace synctree {

@@ -18,7 +18,7 @@ EditTime read_edit_time(ByteReader& data) {
 void write_premises(ByteWriter& data, const Premises& premises) {
   data.write(premises.process_id);
   data.write(premises.revocation_count);
-  data.write<std::uint8_t>(0);
+  data.write(premises.max_shift_exponent);
   data.write(premises.limit_digest);
   data.write(premises.implied_digest);
   write_edit_time(data, premises.revocation_time_ms);
@@ -58,7 +58,7 @@ Premises read_premises_item(ByteReader& data) {
   Premises premises;
   premises.process_id = data.read<std::uint32_t>();
   premises.revocation_count = data.read<std::uint8_t>();
-  data.read_bytes(1);
+  premises.max_shift_exponent = data.read<std::uint8_t>();
   premises.limit_digest = data.read<std::uint32_t>();
   premises.implied_digest = data.read<std::uint32_t>();
   premises.revocation_time_ms = read_edit_time(data);
