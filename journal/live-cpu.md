@@ -79,4 +79,24 @@ own, and a packet no pass of its own through the kernel.
 
 A full-size `run` of 0.7.0 on a saturated machine was void, with 1,957 late re-locks. Starvation alone gives the same. A `run` of carrier.toml, which has no event, with 1,689 hosted radios
 on a saturated machine had 927 in 70 s. Its radio hosts got 0.34 cores, `exchange_ratio` was 0.36, and all relays stayed locked from 20 s on. A radio that misses its lease every few seconds never has the 10 s of lock that `relock` requires.
-A `simulate` of carrier-chaos with all relays and `radio_scale = 0.01` has none, and its slowest re-lock takes 2.35 s. So none is known to be the product's, but the full-size live run has not been repeated.
+A `simulate` of carrier-chaos with all relays and `radio_scale = 0.01` has none, and its slowest re-lock takes 2.35 s. A full-size `run` of 88f9bbcd on a quiet machine had no violation at all, and its slowest re-lock took 2.75 s. So none is known to be the product's.
+That run took 19.3 cores, and was void for its first 3.8 s, in which a radio host ran for 1.2 s and waited for 2.6 s.
+
+## The cold start
+
+4,386 radios and 62 servers on a shared Intel machine (`run`). The radio hosts took 5.5 cores in the first second, 2.7 to 3.8 until the fifth, and 2.0 later.
+At full size, that saturates 32 vCPUs.
+
+| Cost | Size | Change |
+|---|---|---|
+| Parsing each configuration and resolving its paths; zeroing the arenas' huge pages | About half of the boot | Both happen before time 0. The device lets a radio host run until its first use of a clock |
+| Each page file reserved 128 KiB of `/dev/shm` | 4 GB at full size, in the first second | A radio host reserves nothing |
+| The configuration reader turned the page mirror on for hosted radios too | Three system calls and a `random_device` for each, until the kernel had no segment left | Off |
+| The prefetch covered the writer's copy of the page, and not the file's | `update_offset`: 2.4% of a radio host, then 1.0% | Both |
+| An acquiring link fits its whole window for every sample | 20% of a radio host from 1.5 to 5 s, then 12% of the former total | Rates are fitted on the lower hull, and the 16 lowest delays are selected without branches |
+
+The last two lowered the radio hosts' CPU time between 1.5 and 5 s by 18%, in one run each on a busy machine. The fits should differ only where two delays tie at rank 6: demo and chain-9 give the
+same reports, and a small carrier differs only in the sixth digit of `rms_error_ns`.
+
+**What stands in the way of less.** The profile is flat, apart from the prefetch of each radio's arena, which has grown from 44 to 57 KB: 27% of a radio host on that machine, and
+27 GB/s at full size. Each of three sources has 11 KB. Only about an eighth of the lines are written in every tick, but the lines that are only read are unknown, and a list of lines was a loss before.

@@ -71,4 +71,21 @@ hosts 53 and 59 stalled for 7 and 11 s. Crossings took up to 5.4 s.
 | Every radio locked | 9.09 | 13.31 | 46.46 | 46 |  |  |  |  |  |  |
 | Outage after crash at 150 s | 0.00 | 2.82 | 38.18 | 46 |  |  |  |  |  |  |
 
-Next: find why host 46 fell behind, before another run.
+## Why that run was void
+
+The first guess was a slow or oversubscribed machine. But host 46 lost only 6 to 8% to steal, and hosts that lost over 30% kept up. Its relays cost what the others' did,
+and its radios 3.4 cores where 1.2 was usual. The report has about 850 more processes than the relays and radio hosts explain.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Host 46 held the edge of region c. The radios there that the power cut names were under the limit of 1,024, so each ran as a daemon, which the placement did not count | About 170 µs more for each exchange, where the plan assumed 90 | Beside radio hosts, at most 8 such daemons for each core, or 64 |
+| The gateway had a node's priority, among 34 waiting processes, and fell 5.4 s behind. Late packets unlock nodes, and an unlocked radio asks all three parents at the full rate, so the queue grew | 174,424 dropped bundles; all 3,406 radios of the host were unlocked for tens of seconds, three times | The gateway's thread asks for the highest priority. The sampler keeps a node's, because its lateness is the evidence of a stall |
+| Hosts 53 and 59 measured fast, and got 6,271 and 5,498 radios against a mean of 4,400 | Their steal went from 2 and 0% in the warm-up to 14 and 22% | No host gets more than the median host |
+| 60 relays on 8 cores polled every 9.4 ms | On one machine, 62 servers took 1.9 cores at 4 ms and 1.2 at 9.4 ms: about 80 µs a wake-up | A loaded host polls at the limit, 15.6 ms |
+| Each host wrote its status to 67 others at once, which held its packets for 6.7 ms | By the limit of 10,000 writes a second | The hosts take turns. The gateway also wakes every 2 ms instead of 1, and polls TCP every 20 ms |
+
+A fit over hosts 0 to 45 gives 9.6 ms of CPU a second for a relay and about 0.5 ms for a radio, 19 to 1. The placement assumes 11 to 1, and the slower polls bring the
+relays near that, so it stays. A longer measurement of speed was not built: host 36 went from 1% steal in the warm-up to 37% after it, which no measurement before the run can show.
+The gain of each change by itself on separate machines is not known. No rule that voids a run has changed.
+
+The check on host 0 took 25 s on one core. Its loops over nodes and links now run on all cores, with the same report.

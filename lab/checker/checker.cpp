@@ -8,6 +8,7 @@
 #include "lab/checker/history_checks.hpp"
 #include "lab/checker/liveness_checks.hpp"
 #include "lab/checker/liveness_miss.hpp"
+#include "lab/checker/parallel_visit.hpp"
 #include "lab/checker/record_transfer.hpp"
 #include "lab/checker/sample_statistics.hpp"
 #include "lab/checker/summaries.hpp"
@@ -159,31 +160,47 @@ class Checker::Implementation {
     }
   }
 
+  struct NodeFindings {
+    std::vector<Failure> failures;
+    std::vector<LivenessMiss> misses;
+    std::vector<Recovery> recoveries;
+    bool ends_unlocked = false;
+  };
+
+  /// Thread-safe.
+  [[nodiscard]] NodeFindings check_node(const NetworkHistory& history, NodeIndex node,
+                                        const RecoveryStart& recovery_start) {
+    const HistoryChecks checks(history, node);
+    const NodeHistory& spans = history.get_node(node);
+    NodeFindings findings{
+        .failures = checks.list_failures(monitors_[node].clock.get_failure_log().get_failures()),
+        .misses = LivenessChecks(history, node, recovery_start).get_misses(),
+        .ends_unlocked = !scenario_.nodes[node].is_vendor_radio &&
+                         contains((spans.active & spans.working_path) - spans.locked,
+                                  history.get_end_time() - 1ns)};
+    if (!monitors_[node].is_radio) return findings;
+    for (const Span& recovery : checks.list_recoveries()) {
+      findings.recoveries.push_back({node, recovery});
+    }
+    return findings;
+  }
+
   /// Adds every node's failures to `result`, and returns the radios' re-lock times.
   std::vector<Recovery> check_nodes(const NetworkHistory& history, CheckResult& result) {
-    std::vector<Recovery> recoveries;
     const std::vector<RecoveryStart> recovery_starts = list_recovery_starts(scenario_);
+    std::vector<NodeFindings> findings(monitors_.size());
+    visit_in_parallel(monitors_.size(), [&](NodeIndex node) {
+      findings[node] = check_node(history, node, recovery_starts[node]);
+    });
+    std::vector<Recovery> recoveries;
     for (NodeIndex node = 0; node < monitors_.size(); ++node) {
-      const HistoryChecks checks(history, node);
-      const FailureLog& failure_log = monitors_[node].clock.get_failure_log();
-      for (const Failure& failure : checks.list_failures(failure_log.get_failures())) {
-        add_failure(failure, result);
-      }
-      const LivenessChecks liveness(history, node, recovery_starts[node]);
-      for (const LivenessMiss& miss : liveness.get_misses()) {
+      for (const Failure& failure : findings[node].failures) add_failure(failure, result);
+      for (const LivenessMiss& miss : findings[node].misses) {
         add_failure(miss.failure, result);
         if (!miss.failure.excused) result.liveness_misses.push_back(miss);
       }
-      const NodeHistory& spans = history.get_node(node);
-      if (!scenario_.nodes[node].is_vendor_radio &&
-          contains((spans.active & spans.working_path) - spans.locked,
-                   history.get_end_time() - 1ns)) {
-        result.final_unlocked_nodes.push_back(node);
-      }
-      if (!monitors_[node].is_radio) continue;
-      for (const Span& recovery : checks.list_recoveries()) {
-        recoveries.push_back({node, recovery});
-      }
+      if (findings[node].ends_unlocked) result.final_unlocked_nodes.push_back(node);
+      std::ranges::copy(findings[node].recoveries, std::back_inserter(recoveries));
     }
     return recoveries;
   }

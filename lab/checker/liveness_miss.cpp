@@ -22,15 +22,15 @@ void add_failure(const Failure& failure, CheckResult& result) {
   if (listed.size() > kMaxListedViolations) listed.pop_back();
 }
 
-void judge_liveness_misses(CheckResult& result, const OverBudgetQuery& list_over_budget_spans) {
-  for (LivenessMiss& miss : result.liveness_misses) {
+bool is_avoidable(const LivenessMiss& miss, const std::vector<TimeSpan>& over_budget_spans) {
+  return std::ranges::any_of(to_span_set({miss.wait}) - to_span_set(over_budget_spans),
+                             [&](const Span& span) { return get_length(span) > miss.timeout; });
+}
+
+void count_avoidable_misses(CheckResult& result) {
+  for (const LivenessMiss& miss : result.liveness_misses) {
     PromiseResult& promise = result.promises.at(to_index(miss.failure.promise));
     promise = {.excused_count = promise.excused_count};
-    if (miss.exceeds_bound) continue;
-    const SpanSet within_budget =
-        to_span_set({miss.wait}) - to_span_set(list_over_budget_spans(miss));
-    miss.is_avoidable = std::ranges::any_of(
-        within_budget, [&](const Span& span) { return get_length(span) > miss.timeout; });
   }
   for (const LivenessMiss& miss : result.liveness_misses) {
     if (miss.is_avoidable) add_failure(miss.failure, result);

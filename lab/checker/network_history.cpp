@@ -5,6 +5,7 @@
 #include <map>
 
 #include "lab/checker/false_edits.hpp"
+#include "lab/checker/parallel_visit.hpp"
 #include "lab/checker/surveys.hpp"
 #include "lab/model/healthy_holdover.hpp"
 #include "lab/model/path.hpp"
@@ -54,7 +55,7 @@ NetworkHistory::NetworkHistory(const Scenario& scenario,
                                std::span<const ExchangeSeconds* const> exchanges,
                                std::vector<LifecycleRecord> lifecycle, ScenarioTime end_time)
     : scenario_(scenario), end_time_(end_time), nodes_(scenario.nodes.size()) {
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+  visit_in_parallel(nodes_.size(), [&](NodeIndex node) {
     nodes_[node].status_log = status_logs[node];
     nodes_[node].outside_bound = status_logs[node]->get_outside_bound_spans();
     const std::vector<ParentLink>& parents = scenario.nodes[node].parents;
@@ -67,16 +68,16 @@ NetworkHistory::NetworkHistory(const Scenario& scenario,
     if (scenario.nodes[node].role == Role::kGrandmaster || scenario.nodes[node].gnss_error_ns) {
       nodes_[node].healthy += Span(-kNever, end_time);
     }
-  }
+  });
   std::ranges::stable_sort(lifecycle, {}, &LifecycleRecord::time);
   for (const LifecycleRecord& record : lifecycle) {
     if (record.time < end_time) apply_lifecycle_record(record);
   }
-  for (NodeHistory& history : nodes_) compute_locks(history);
-  link_outages_.reserve(scenario.links.size());
-  for (LinkIndex link = 0; link < scenario.links.size(); ++link) {
-    link_outages_.push_back(list_link_outages(scenario, link));
-  }
+  visit_in_parallel(nodes_.size(), [&](NodeIndex node) { compute_locks(nodes_[node]); });
+  link_outages_.resize(scenario.links.size());
+  visit_in_parallel(scenario.links.size(), [&](LinkIndex link) {
+    link_outages_[link] = list_link_outages(scenario, link);
+  });
   for (NodeIndex node = 0; node < nodes_.size(); ++node) compute_service(node);
   compute_paths(&NodeHistory::working_path, [&](NodeIndex node, ParentLink parent) {
     return list_parent_outages(node, parent);
@@ -164,24 +165,27 @@ void NetworkHistory::compute_service(NodeIndex node) {
 
 void NetworkHistory::compute_paths(
     SpanSet NodeHistory::*path, const std::function<SpanSet(NodeIndex, ParentLink)>& list_outages) {
-  // Returns true if the path of a node of `role` grew.
-  const auto extend_paths = [&](Role role) {
-    bool changed = false;
-    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-      if (scenario_.nodes[node].role != role) continue;
-      SpanSet spans = nodes_[node].healthy;
-      for (const ParentLink& parent : scenario_.nodes[node].parents) {
-        const NodeHistory& server = nodes_[parent.node];
-        spans += (server.*path & server.serving) - list_outages(node, parent);
-      }
-      spans.swap(nodes_[node].*path);
-      changed = changed || spans != nodes_[node].*path;
+  // Returns true if the path grew.
+  const auto extend_path = [&](NodeIndex node) {
+    SpanSet spans = nodes_[node].healthy;
+    for (const ParentLink& parent : scenario_.nodes[node].parents) {
+      const NodeHistory& server = nodes_[parent.node];
+      spans += (server.*path & server.serving) - list_outages(node, parent);
     }
-    return changed;
+    spans.swap(nodes_[node].*path);
+    return spans != nodes_[node].*path;
   };
-  while (extend_paths(Role::kRelay)) {
+  for (bool changed = true; std::exchange(changed, false);) {
+    for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+      if (scenario_.nodes[node].role == Role::kRelay) changed |= extend_path(node);
+    }
   }
-  extend_paths(Role::kRadio);
+  visit_in_parallel(nodes_.size(), [&](NodeIndex node) {
+    if (!scenario_.nodes[node].is_synctree_radio()) return;
+    extend_path(node);
+    for (const NodeIndex vendor_radio : scenario_.nodes[node].vendor_radios)
+      extend_path(vendor_radio);
+  });
 }
 
 SpanSet NetworkHistory::list_service_spans(NodeIndex node, ParentLink parent) const {

@@ -1,5 +1,8 @@
 #include "lab/oracle/liveness_oracle.hpp"
 
+#include <tbb/parallel_for_each.h>
+#include <tbb/task_arena.h>
+
 #include "lab/checker/liveness_miss.hpp"
 #include "lab/oracle/detectability.hpp"
 #include "lab/oracle/false_edit_excuses.hpp"
@@ -11,7 +14,6 @@ namespace {
 
 /// Recording more links costs too much memory and time for a run that may have no miss.
 constexpr std::size_t kMaxEagerLinkCount = 200;
-constexpr std::size_t kMaxCachedOracleCount = 32;
 
 CheckResult simulate_with_record(const Scenario& scenario, SimulationOptions options,
                                  DelayRecord& record) {
@@ -59,7 +61,20 @@ Scenario remove_edits(Scenario scenario, std::size_t first_index) {
   return scenario;
 }
 
-void judge_misses(const Scenario& scenario, const DelayRecord& record, CheckResult& result) {
+void judge_node_misses(NetworkOracle& oracle, std::span<LivenessMiss* const> misses) {
+  for (LivenessMiss* miss : misses) {
+    if (miss->exceeds_bound) continue;
+    miss->is_avoidable = is_avoidable(*miss, split_wait(oracle, *miss, SteeredTo::kTrueTime));
+  }
+  for (LivenessMiss* miss : misses) {
+    miss->is_avoidable_by_centering = !miss->is_avoidable &&
+                                      miss->wait.start + miss->timeout < miss->wait.end &&
+                                      split_wait(oracle, *miss, SteeredTo::kMidpoint).empty();
+  }
+}
+
+void judge_misses(const Scenario& scenario, const DelayRecord& record, unsigned thread_count,
+                  CheckResult& result) {
   // A limit that widens after a miss cannot explain it.
   std::map<std::size_t, Scenario> scenarios_by_next_edit;
   const auto get_scenario = [&](const LivenessMiss& miss) -> const Scenario& {
@@ -75,27 +90,25 @@ void judge_misses(const Scenario& scenario, const DelayRecord& record, CheckResu
   for (LivenessMiss& miss : result.liveness_misses) {
     if (lacks_confirmation(get_scenario(miss), record, miss)) miss.timeout += kAdoptionTimeout;
   }
-  std::map<std::pair<const Scenario*, NodeIndex>, NetworkOracle> oracles;
-  const auto get_oracle = [&](const LivenessMiss& miss) -> NetworkOracle& {
-    if (oracles.size() > kMaxCachedOracleCount) oracles.clear();
-    const std::pair key{&get_scenario(miss), miss.failure.node};
-    return oracles.try_emplace(key, *key.first, record, key.second).first->second;
-  };
-  judge_liveness_misses(result, [&](const LivenessMiss& miss) {
-    return split_wait(get_oracle(miss), miss, SteeredTo::kTrueTime);
-  });
+  std::map<std::pair<const Scenario*, NodeIndex>, std::vector<LivenessMiss*>> groups;
   for (LivenessMiss& miss : result.liveness_misses) {
-    miss.is_avoidable_by_centering =
-        !miss.is_avoidable && miss.wait.start + miss.timeout < miss.wait.end &&
-        split_wait(get_oracle(miss), miss, SteeredTo::kMidpoint).empty();
+    groups[{&get_scenario(miss), miss.failure.node}].push_back(&miss);
   }
+  tbb::task_arena(thread_count == 0 ? tbb::task_arena::automatic : static_cast<int>(thread_count))
+      .execute([&] {
+        tbb::parallel_for_each(groups, [&](const auto& group) {
+          NetworkOracle oracle(*group.first.first, record, group.first.second);
+          judge_node_misses(oracle, group.second);
+        });
+      });
+  count_avoidable_misses(result);
 }
 
 CheckResult simulate_and_judge_misses(const Scenario& scenario, const SimulationOptions& options) {
   if (scenario.links.size() <= kMaxEagerLinkCount) {
     DelayRecord record(scenario, scenario.match_nodes({"*"}));
     CheckResult result = simulate_with_record(scenario, options, record);
-    judge_misses(scenario, record, result);
+    judge_misses(scenario, record, options.thread_count, result);
     return result;
   }
   CheckResult result = simulate_scenario(scenario, options);
@@ -107,7 +120,7 @@ CheckResult simulate_and_judge_misses(const Scenario& scenario, const Simulation
   simulate_with_record(
       scenario, {.thread_count = options.thread_count, .process_factory = options.process_factory},
       record);
-  judge_misses(scenario, record, result);
+  judge_misses(scenario, record, options.thread_count, result);
   return result;
 }
 

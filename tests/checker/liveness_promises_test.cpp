@@ -143,10 +143,11 @@ TEST(LivenessMiss, IsAViolationOnlyIfTheOracleStaysWithinTheBudgetForTheTimeout)
   const auto judge_over_budget_at = [](ScenarioTime time) {
     CheckResult result =
         run_script(make_test_scenario(), set_radio_state(ClockState::kHoldover, 50s, 100s));
-    judge_liveness_misses(result, [&](const LivenessMiss& miss) {
+    for (LivenessMiss& miss : result.liveness_misses) {
       EXPECT_EQ(miss.wait, (TimeSpan{50s, 100s}));
-      return std::vector{TimeSpan{time, time + 1s}};
-    });
+      miss.is_avoidable = is_avoidable(miss, {{time, time + 1s}});
+    }
+    count_avoidable_misses(result);
     EXPECT_EQ(result.liveness_misses.size(), 1);
     return count_violations(result);
   };
