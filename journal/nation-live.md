@@ -89,3 +89,11 @@ relays near that, so it stays. A longer measurement of speed was not built: host
 The gain of each change by itself on separate machines is not known. No rule that voids a run has changed.
 
 The check on host 0 took 25 s on one core. Its loops over nodes and links now run on all cores, with the same report.
+
+## The second attempt: questions
+
+Host 46 ran 850 extra processes, and the 732 ns was [a first lock](first-lock-accuracy.md). With both fixed, question 2 is still open, and one more needs the same machines:
+
+3. Does the fleet's monitoring follow 4,000 real relays through the three faults, within 600,000 series and 8 GiB?
+
+The last run needed about 212 cores on average and more at its peaks, so this one has 72 machines of 8 cores: one for the checker and the monitoring, and four to spare in case some are oversubscribed.
