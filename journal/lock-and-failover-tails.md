@@ -73,7 +73,17 @@ Each relay moved only when its neighbour had a lease, and then waited for its ow
 the neighbour has moved, so relays now follow that, and all await one lease. A ring of 64 re-locks in 5.8 s; without this change, in 39.4 s.
 
 That figure did not reproduce on cb7493ff. The whole scenario, in which the grandmaster also returns after 200 s, gives 77 to 88 s and 15 to 18 `relock` violations
-on each of seeds 552001 to 552005 (0.7.0: 70 s). The cause is not traced: either the 5.8 s covered only the crash, or a later change undid it.
+on each of seeds 552001 to 552005 (0.7.0: 70 s). The 5.8 s covers only the reversal, which is not the cause:
+
+| Seed 552001, the crash at 60 s, four radios | Result |
+|---|---|
+| The last relay to reverse, `ring-0` | Locked on its neighbour within 8 s, on the checkpoints of the ring |
+| The bound through the new chain at 140 s, by hops | 16: 1,596 ns. 32: 3,213 ns. 48: 4,863 ns |
+| The violations | They begin 38 s after the crash, at hops 49 to 56 |
+
+So each hop adds 101 ns, and 64 hops need 6.5 µs. The far relays stay locked while their holdover is within the budget, and then have no lasting lock until the grandmaster returns.
+A miss counts only where the oracle's slightly narrower bound fits, and its length is the time from there to that return, so 70 and 88 s do not compare two speeds.
+No change of selection reaches the goal for this file: it needs 78 ns a hop. `known-failures/long-ring-at-the-budget` shows the same with 14 relays.
 
 ## Two parents at the budget
 
@@ -90,7 +100,7 @@ So the oscillation did gain some lock, where the parents have different grandmas
 
 The clock page's file now holds the surveys, with their declarations, and a new or clearly higher floor is saved to the state file at once, even without a lock.
 
-Raw samples are not stored. Each source's set is already restored, with its rate, and no sample outlives a power cycle or says much after minutes.
+Raw samples were not stored then, and [are now](stored-samples.md). Each source's set is already restored, with its rate, and no sample outlives a power cycle or says much after minutes.
 The restarts of `bench/sweep/chain_restarts.py` have outages of up to 300 s, and half are power cycles. Still, 2 of 40 on surveyed links take over 30 s
 (at most 35 s), and 3 of 100 on commissioned ones (at most 40 s); before the stored surveys, 2 and 2. A prototype ended those with 128 exchanges a second on an unlocked node.
 

@@ -88,6 +88,7 @@ Node::Implementation::Implementation(NodeConfig config, const NodeStartup& start
         static_cast<std::uint32_t>(random_engine()));
     parents_->restore_surveys(recover_measurements(startup.saved_state, record, startup.checkpoint,
                                                    make_declarations(config_, port_name_)));
+    parents_->restore_samples(recover_samples(record, startup.checkpoint, config_));
     parents_->restore_combiner(startup.now.monotonic, combiner);
     if (record.has_locked) {
       parents_->restore_estimate(record);
@@ -232,6 +233,7 @@ void Node::Implementation::store_checkpoint(Instant now) {
                           now.oscillator, edits_.get_record()};
   SavedState measurements;
   if (parents_) parents_->export_surveys(measurements);
+  if (parents_) record.samples = parents_->export_samples();
   record.surveys_ns = std::move(measurements.surveys_ns);
   if (!record.surveys_ns.empty()) record.declarations = make_declarations(config_, port_name_);
   output_.store_checkpoint(record);

@@ -93,6 +93,15 @@ LinkBound::AcceptedSamples LinkBound::add_sample(const Sample& sample) {
   return accepted;
 }
 
+bool LinkBound::restore_samples(std::span<const Sample> samples) {
+  const bool is_consistent = std::ranges::all_of(samples, [&](const Sample& sample) {
+    exchange_time_ = sample.local_time;
+    return apply_sample(sample) && (!surveyed_set_ || surveyed_set_->commit_exchange());
+  });
+  if (!is_consistent) reset_phase();
+  return is_consistent;
+}
+
 void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSamples& accepted) {
   const OscillatorTime time = samples.front().local_time;
   const PerDirection<Sample> pair{samples.front(), samples.back()};

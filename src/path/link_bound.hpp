@@ -42,6 +42,10 @@ class LinkBound {
   /// An upstream sample waits for the downstream sample of its exchange, or for two later ones.
   /// Returns the samples that entered the set in this call.
   AcceptedSamples add_sample(const Sample& sample);
+  /// Applies the samples of an earlier link to the same oscillators, before the first new one. They
+  /// are the least queued ones, so no survey counts them. Returns false, and keeps none, if they
+  /// contradict each other.
+  bool restore_samples(std::span<const Sample> samples);
   /// Discards the phase and the rate.
   void reset_phase();
   /// Discards what a jump of either oscillator has invalidated.

@@ -138,6 +138,26 @@ void ParentFollower::export_surveys(SavedState& state) const {
   for (const auto& source : sources_) source->export_measurements(state);
 }
 
+void ParentFollower::restore_samples(const SamplesByAddress& samples) {
+  for (const auto& source : sources_) {
+    const auto stored = samples.find(format_source_address(source->get_session().get_config()));
+    if (stored != samples.end()) source->restore_samples(stored->second);
+  }
+}
+
+SamplesByAddress ParentFollower::export_samples() const {
+  SamplesByAddress samples;
+  for (const auto& source : sources_) {
+    // A radio's standbys have too few samples to be worth their encoding each second.
+    if (config_.role == Role::kRadio && selector_.get_primary() != nullptr &&
+        &source->get_candidate() != selector_.get_primary())
+      continue;
+    if (std::optional<LinkSamples> link = source->export_samples())
+      samples[format_source_address(source->get_session().get_config())] = std::move(*link);
+  }
+  return samples;
+}
+
 bool ParentFollower::handle_message(MonotonicTime now, const IncomingPacket& packet,
                                     const Message& message) {
   Source* sender = nullptr;

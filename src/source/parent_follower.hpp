@@ -40,6 +40,8 @@ class ParentFollower {
   }
   void restore_surveys(const SavedState& state);
   void export_surveys(SavedState& state) const;
+  void restore_samples(const SamplesByAddress& samples);
+  [[nodiscard]] SamplesByAddress export_samples() const;
   void discard_calibrations() {
     for (const auto& source : sources_) source->get_bound().discard_calibrations();
   }
@@ -48,7 +50,10 @@ class ParentFollower {
   }
   [[nodiscard]] CombinerRecord export_combiner() const { return combiner_.export_record(); }
   [[nodiscard]] bool take_combiner_change() { return combiner_.take_record_change(); }
-  void clear_evidence() { combiner_.clear_evidence(); }
+  void clear_evidence() {
+    combiner_.clear_evidence();
+    for (const auto& source : sources_) source->discard_samples();
+  }
   /// Sets the properties that hold until a parent reports its own.
   void restore_time_properties(const TimeProperties& properties) {
     grandmaster_.time_properties = properties;

@@ -63,6 +63,7 @@ bool Source::try_reconfigure(const ParentConfig& config) {
   if (!(link ? link->can_declare_path(config.path) : implies_limits(config.path, earlier)) ||
       !session_.try_reconfigure(config))
     return false;
+  discard_samples();
   if (!config.path.floor_window_s) bound_.restore_survey(std::nullopt);
   if (!link) return true;
   link->declare_path(config.path);
@@ -121,13 +122,46 @@ void Source::prepare_link() {
       bound_.start_link(limits);
     }
     estimator_.emplace(key.limits);
+    archive_.clear();
     has_only_unconfirmed_replies_ = true;
+    if (stored_samples_) apply_stored_samples();
   } else if (previous_epoch != oscillator_epoch_) {
     bound_.get_link().value().handle_jump(classify_jump(previous_epoch, oscillator_epoch_));
     estimator_.value().reset_phase();
+    archive_.clear();
     has_only_unconfirmed_replies_ = true;
   }
   has_only_unconfirmed_replies_ &= reply != nullptr && is_unconfirmed(reply->status.served);
+}
+
+LinkSamples Source::describe_link() const {
+  const LinkKey& key = link_key_.value();
+  LinkLimits limits = key.limits;
+  if (key.max_steering_ppb > 0)
+    limits.remote_oscillator = add_steering(limits.remote_oscillator, key.max_steering_ppb);
+  return {key.identity.clock_identity, key.identity.port_number,
+          oscillator_epoch_,           limits.remote_oscillator,
+          limits.max_sample_error_ns,  bound_.get_link().value().get_floor_ns()};
+}
+
+void Source::apply_stored_samples() {
+  LinkSamples stored = std::move(*std::exchange(stored_samples_, nullptr));
+  const std::vector<Sample> samples = stored.merge_samples();
+  LinkSamples present = describe_link();
+  // A higher floor may be that of a later route.
+  present.floor_ns = std::max(present.floor_ns, stored.floor_ns);
+  stored.downstream = stored.upstream = {};
+  if (stored != present || !bound_.get_link().value().restore_samples(samples)) return;
+  for (const Sample& sample : samples) archive_.add_sample(sample);
+  has_only_unconfirmed_replies_ = false;
+}
+
+std::optional<LinkSamples> Source::export_samples() const {
+  if (!link_key_) return stored_samples_ ? std::optional{*stored_samples_} : std::nullopt;
+  LinkSamples samples = describe_link();
+  samples.downstream = archive_.get_samples(kDownstream);
+  samples.upstream = archive_.get_samples(kUpstream);
+  return samples;
 }
 
 // The transmit time of a reply or Sync arrives with the next reply, which can follow a renewal.
@@ -153,9 +187,16 @@ void Source::add_samples(const SampleList& samples) {
   for (Sample sample : samples) {
     sample.steering_error_ns = static_cast<float>(compute_steering_error_ns(sample.remote_time));
     const std::uint32_t break_count = link.get_break_count();
+    const std::uint32_t floor_change_count = link.get_floor_change_count();
     const LinkBound::AcceptedSamples accepted_samples = link.add_sample(sample);
     if (link.get_break_count() != break_count) estimator.reset_phase();
-    for (const Sample& accepted : accepted_samples) estimator.add_sample(accepted);
+    if (link.get_break_count() != break_count ||
+        link.get_floor_change_count() != floor_change_count)
+      archive_.clear();
+    for (const Sample& accepted : accepted_samples) {
+      estimator.add_sample(accepted);
+      archive_.add_sample(accepted);
+    }
   }
 }
 
@@ -198,6 +239,7 @@ void Source::update_time(Instant now) {
   const ServedTime& served = reply.status.served;
   fault_state_ = get_fault_state();
   const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
+  if (link_set) archive_.set_rate(link_set->get_rate_ppb().get_midpoint());
   // After a confirmed reply, the growth can also cover earlier samples, which were not widened.
   bound_.update_set(
       now,
@@ -263,6 +305,7 @@ void Source::export_measurements(SavedState& state) const {
 
 void Source::discard_measurements() {
   session_.discard_exchanges();
+  discard_samples();
   fusion_offset_ = {};
   estimate_.reset();
   if (estimator_) estimator_->reset_phase();

@@ -11,6 +11,7 @@
 #include "node/node_status.hpp"
 #include "node/saved_state.hpp"
 #include "selection/candidate.hpp"
+#include "source/sample_archive.hpp"
 #include "source/time_source.hpp"
 
 namespace synctree {
@@ -34,6 +35,15 @@ class Source final : public TimeSource {
   /// These take and give the survey and the calibrations.
   void restore_measurements(const SavedState& state);
   void export_measurements(SavedState& state) const;
+  /// `samples` must be on the present local oscillator, and predate no edit of a limit.
+  void restore_samples(const LinkSamples& samples) {
+    stored_samples_ = std::make_unique<LinkSamples>(samples);
+  }
+  [[nodiscard]] std::optional<LinkSamples> export_samples() const;
+  void discard_samples() {
+    archive_.clear();
+    stored_samples_.reset();
+  }
 
   [[nodiscard]] ParentSession& get_session() { return session_; }
   [[nodiscard]] SourceBound& get_bound() override { return bound_; }
@@ -67,6 +77,9 @@ class Source final : public TimeSource {
   [[nodiscard]] double compute_steering_error_ns(RemoteTime remote_time) const;
   void prepare_link();
   void add_samples(const SampleList& samples);
+  /// Returns the present link's `LinkSamples`, without samples.
+  [[nodiscard]] LinkSamples describe_link() const;
+  void apply_stored_samples();
 
   Candidate candidate_{session_, bound_};
   bool has_new_reply_ = false;
@@ -78,6 +91,9 @@ class Source final : public TimeSource {
   std::optional<SourceEstimate> estimate_;
   FusionOffset fusion_offset_;
   std::optional<LinkKey> link_key_;
+  SampleArchive archive_;
+  std::unique_ptr<LinkSamples>
+      stored_samples_;  ///< Of the previous process, until the first reply.
   ParentSession session_;
   SourceBound bound_;
   std::optional<SourceEstimator> estimator_;

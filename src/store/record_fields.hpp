@@ -83,8 +83,12 @@ SYNCTREE_DEFINE_FIELDS(CombinerState, first_lock_time, grandmaster, steps_remove
                        revocation_time)
 SYNCTREE_DEFINE_FIELDS(Checkpoint, set, time)
 SYNCTREE_DEFINE_FIELDS(CombinerRecord, checkpoint, state, sources, syntonized_set)
+SYNCTREE_DEFINE_FIELDS(ArchivedSample, local_time, remote_time, residence_time_ns,
+                       steering_error_ns)
+SYNCTREE_DEFINE_FIELDS(LinkSamples, parent, port_number, oscillator_epoch, remote_oscillator,
+                       max_sample_error_ns, floor_ns, downstream, upstream)
 SYNCTREE_DEFINE_FIELDS(CheckpointRecord, page_epoch, oscillator_epoch, combiner, store_time, edits,
-                       surveys_ns, declarations)
+                       surveys_ns, declarations, samples)
 
 /// A `SourceState` is stored as an object with one of these keys.
 inline constexpr std::array kSourceStateNames{"truechimer", "suspect", "refused"};

@@ -60,6 +60,8 @@ TEST(CheckpointCodec, RoundTripIsExact) {
   for (std::size_t index = 0; index < kMaxParentCount; ++index) {
     const std::string address = "[2001:db8::" + std::to_string(index) + "]:319";
     record.surveys_ns[address] = {1000, 1200};
+    const ArchivedSample sample{OscillatorTime{-5s}, RemoteTime{1'800'000'000s + 1ns}, 7, 0.1F};
+    record.samples[address] = {UINT64_MAX, 1, 2, {3, 4, 5}, 6, 7, {sample, sample}, {sample}};
     declarations.parents[address] = {.path = {.max_asymmetry_ns = 20, .floor_window_s = 60}};
   }
   const std::string data = encode_checkpoint(record);

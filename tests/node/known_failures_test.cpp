@@ -43,5 +43,36 @@ TEST_F(ClientOfTwoGrandmastersTest, KnownFailureWrongFirstAnswerOfAStandbyEndsTh
   EXPECT_TRUE(wait_for_lock(radio));
 }
 
+/// Returns when a radio below eight relays first has a frequency bound of 100 ppb.
+Duration measure_transmission_start(bool steps_oscillators) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  std::vector<TestNetwork::Host*> unlocked_hosts;
+  for (std::size_t depth = 0; depth <= 8; ++depth)
+    unlocked_hosts.push_back(&network.add_host(depth < 8 ? Role::kRelay : Role::kRadio, {depth}));
+  const TestNetwork::Host& radio = *unlocked_hosts.back();
+  const auto step_at_lock = [&](TestNetwork::Host* host) {
+    if (!host->is_locked()) return false;
+    // The step of a steered PHC loses an unknown time.
+    if (steps_oscillators)
+      host->node->handle_oscillator_jump(host->read_clocks(), 2000, JumpKind::kPhase);
+    return true;
+  };
+  EXPECT_TRUE(network.run_until(
+      [&] {
+        std::erase_if(unlocked_hosts, step_at_lock);
+        return radio.is_locked() && radio.read_page().frequency_bound_ppb <= 100;
+      },
+      60s));
+  return network.get_elapsed_time();
+}
+
+TEST(SteeredChainTest, KnownFailureFirstStepsDelayTransmission) {
+  const double delay_s =
+      to_seconds(measure_transmission_start(true) - measure_transmission_start(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_s, 1), "delay_s");
+  EXPECT_LT(delay_s, 20);
+}
+
 }  // namespace
 }  // namespace synctree::test

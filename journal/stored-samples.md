@@ -1,0 +1,69 @@
+# Raw samples across a restart, and the late locks that remain
+
+Figures are `simulate`.
+
+## Problem
+
+A restarted daemon had each source's set, but not the link's. The source's set grows by the whole chain's rate interval, about 25 ns a second at depth 7 of chain-9.
+A link's set grows only by that link's, and the parent's set is fresh. After 160 s the first is over the budget, and a burst then delays the lock until it ends.
+
+## Decision
+
+The checkpoint keeps the least delayed sample of each direction for each 10 s of the last minute: for every link of a relay, and for a radio's primary parent. At the first reply, they enter the new link's set as constraints.
+The node is then as after a pause with heavy loss, so no new premise is needed.
+
+| They are dropped if | Because |
+|---|---|
+| The page has another epoch, or the local oscillator jumps | The local times mean something else |
+| The parent has another identity, oscillator epoch or limits | So do the remote times |
+| Any limit was edited | An edit may describe a new route |
+| The link broke or its floor changed, or the restored floor is higher than theirs | They may be from a shorter route |
+
+| Rejected | Why |
+|---|---|
+| Storing the link's box | A surveyed set needs its history for a refutation, and the proven box of a surveyed link has a poor rate |
+| Replaying them as exchanges | A survey would take minima for typical delays |
+| Giving them to the estimator | It fits the last 18 s, and the page has its estimate |
+
+| `late-locks/restart-in-long-burst`, lock after the restart | Seed 1 | 2 | 3 |
+|---|---|---|---|
+| Without | 49.9 s | 45.2 s | 47.2 s |
+| With | 9.6 s | 3.0 s | 46.8 s |
+
+With an outage of 120 s the source's set suffices, and the three seeds take 3 to 11 s either way. The two oscillators' drift limits alone fill the budget after about 260 s (calculated).
+**They do not help after a power cycle,** and 4 of the 5 slowest of 40 runs of `chain_restarts.py` were power cycles (at most 25.2 s). There, no packet of the burst limits the time
+from below: `late-locks/power-cycle-in-long-burst` takes 61 s, as long as its burst.
+
+Wrong guess: the first tests compared the source's bound in a queue, and passed without the samples, because the source's own set is restored too.
+
+## The late locks of a new sweep
+
+`sweep --count 1000 --seed 552100`, with the samples and the [changes to the first lock](first-lock-accuracy.md): no unsafe schedule, 42 with a `relock` miss, and 20 with an avoidable late lock. Before, the first 4,000 had 97.
+
+| Avoidable `relock` misses | State of the node that causes the wait | In those that were read |
+|---|---|---|
+| 7 | Holdover, within twice the budget | The only other parent gives 5.1 to 5.9 µs, even at 128 Hz |
+| 5 | Holdover, over twice the budget | A one-way queue after an edit or a crash of the grandmaster, in which one end of the set grows |
+| 2 | Free-running | The page was deleted in a standing queue |
+| 1 | Short locks | Not read |
+
+Three schedules were read, and none showed a wait for selection. Seven more misses, which are no violations, could be avoided only by steering to the middle of the set, which moves a locked clock microseconds off.
+
+## Not built: a radio that learns another relay
+
+| Requirement | What stops it |
+|---|---|
+| Sound | Asymmetry and floor are declared for each link. A link that nobody declared proves half its round trip, at least 20 µs on carrier's access links, so it gives no lock |
+| Authenticated | Each link has its own key, which only the plan can derive |
+| Admitted | The plan reserves a relay's capacity for the radios that list it |
+
+All three are met by listing the relay as a parent. A node takes 16, and its standbys share a fixed rate.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `sweep --lifecycle dated --count 300 --seed 553001` | No failure |
+| `sweep --lifecycle undated --count 700 --seed 553002` | Five false bounds, all undetectable, and one more late lock. All six fail without the samples too |
+| An 8-deep ladder (`run`, on a busy machine) with authentication: lock; transmission | 7.4 s; 25.7 s |
+| With `steer_phc` on the igb profile | 13.6 and 14.0 s; over 52 s and 48.5 s. Before: 14.2 s; 51.7 s |
