@@ -134,6 +134,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [Live runs on a faulty or overloaded host](live-overload.md)
 - [A live lab on several hosts](multi-host-lab.md)
 - [300,000 radios, live](nation-live.md)
+- [The fleet's monitoring on a live run](monitored-live-run.md)
 - [ptp4l and chronyd in the lab](peer-tuning.md)
 - [Explaining a failure in the report](report-explanations.md)
 - [True declarations for the existing scenarios](scenario-declarations.md)

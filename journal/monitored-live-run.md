@@ -11,3 +11,16 @@ a whole daemon with a listening thread, which does not fit at 30,000. The other 
 | Who writes the inventory? | Host 0, after the hosts have exchanged their speeds, because only then is each relay's host known | A fleet command that reads scenarios would repeat the scenario reader and the placement |
 | How do hosted radios report? | The daemon's `ReportService`, on the radio's own timers | A whole daemon for each radio has no arena, and a thread and twelve descriptors |
 | Hosts that share a machine | Refused, unless each has its own network namespace | A server's table names a radio by its address, and such hosts have different loopback blocks. A second translation of addresses in the device would serve only this case |
+
+The inventory refused a second node at one management address. It now accepts that where `[settings.node.NAME]` gives each its own `metrics.port`, which no typing error does.
+
+## Measurements
+
+All are `run`, on a busy machine unless stated.
+
+| Case | Result |
+|---|---|
+| 28 relays and 1,924 radios, one host | A relay's crash gave one alert after 7.6 s. 3,407 series |
+| The same on three network namespaces, with a power cut of 8 relays and their radios for 10 s | 8 alerts after 9.8 s. Four relays alerted again for 3 to 7 s after their return, which is not traced. The run was void for the machine's load |
+| Cost, side by side with a run without `--monitor-port`, unscraped | 6% more CPU time in the radio hosts, and 1% in the servers |
+| `plan` for nation.toml's inventory, on 8 cores | 52 s and 1.5 GB, so it ends within the warm-up |

@@ -128,3 +128,10 @@ estimator and the random selector, so the product has no test switch. Each of th
 
 The first run left both halves of a refuted floor's cover alive, because in the one test either half
 was enough.
+
+## A ring of 64
+
+One simulation of a ring of 64 relays with 14 late re-locks takes 108 s of one core (`simulate`, a busy machine), a little over half of it in Clp. The guess was that the oracles of neighbouring
+nodes repeat the programs of single links. A cache of those gained nothing (118 s), and was dropped: the time is in the programs of the whole ring, which differ by node.
+So the nodes' misses are now judged in parallel, within `--threads`, and the report is the same. That saves no CPU time, and so nothing in a sweep.
+Another pivoting rule would change the work at which a search gives up, and with it the verdicts.
