@@ -48,17 +48,6 @@ class CommitmentList {
     return rate_ppb;
   }
 
-  /// Restricts both rates of `record`. Its slew can only become slower.
-  void restrict_record(ClockRecord& record) {
-    if (commitments_.empty()) return;
-    const double slewing_ppb = record.rate_ppb + record.slew_ppb;
-    const double rate_ppb = restrict_rate_ppb(record.activation_time, record.rate_ppb);
-    const double restricted_ppb = restrict_rate_ppb(record.activation_time, slewing_ppb);
-    if (rate_ppb == record.rate_ppb && restricted_ppb == slewing_ppb) return;
-    record.rate_ppb = rate_ppb;
-    record.slew_ppb = restricted_ppb - rate_ppb;
-  }
-
  private:
   std::vector<ClockCommitment> commitments_;
 };

@@ -79,6 +79,20 @@ TEST_F(ClockCommitmentTest, FastSlewWaitsOnlyForTheCommitmentsThatPrecedeItsCaus
   EXPECT_LT(std::abs(compute_error_ns()), 300);
 }
 
+TEST_F(ClockCommitmentTest, BriefSlewInHoldoverWidensThemOnlyByItsSize) {
+  commit_clock();
+  true_offset += 600ns;
+  for (int index = 0; index < 64; ++index) {
+    ClockTarget target = make_target(10'000);
+    target.lock_expiry.reset();
+    apply_target(target);
+    expect_kept(read_clock().time.time_since_epoch());
+    commit_clock();
+    ASSERT_LT(commitments.back().rates_ppb.get_width(), 700);
+  }
+  EXPECT_LT(std::abs(compute_error_ns()), 300);
+}
+
 TEST_F(ClockCommitmentTest, RestartedProcessKeepsThem) {
   commit_clock();
   restart_clock();

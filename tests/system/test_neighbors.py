@@ -104,7 +104,8 @@ def test_library_and_command_give_a_bound_through_the_relay(network, radios):
 def test_bound_ages_without_the_daemon_and_returns_with_it(network, radios):
     first, second = radios
     start_daemons(network)
-    wait_for_neighbor(first, condition="committed")
+    for radio in radios:
+        wait_for_neighbor(radio, condition="committed")
     first.stop()
     earlier_ns = wait_for_neighbor(first, condition="expired")["bound_ns"]
     start_s = time.monotonic()
