@@ -57,7 +57,17 @@ A relay still relays its clients' reports to the fleet tool without their signat
 
 ## Cost
 
-`protocol_benchmark` (`run`) has the CPU time of an exchange without sockets.
+`protocol_benchmark` (`run`) has the CPU time of a signed exchange without sockets. A derivation happens once for a client and reload, so the cost is that of finding its 64 bytes of hash state.
+
+| Cache | Host | Clients | Shared key, µs | Link keys, µs |
+|---|---|---|---|---|
+| `std::unordered_map`, prefetched | Loaded, median of five | 4,096; 30,000 | 1.58; 1.94 | 1.96; 2.28 |
+| **Open addressing** | Loaded, median of seven | 4,096 | 1.80 | 1.90 |
+| The same | Idle, two runs | 4,096 | 0.89, 0.92 | 0.91, 0.99 |
+| The same | Idle, two runs | 30,000 | 0.94, 0.98 | 1.01, 1.05 |
+
+I expected the prefetch to hide the map's nodes, but each lookup still follows two dependent pointers. A third idle run, whose host stalled, gave 1.14 against 1.35, and 1.14 against 1.07.
+The remaining 0.07 µs comes on top of the kernel's share of an exchange; a whole daemon's capacity was not measured with link keys.
 
 Each signed packet also compared its source with every allowed network in turn, a byte at a time. That is one entry for each client in a planned fleet. It is now a binary search in merged ranges.
 

@@ -26,7 +26,35 @@ Skipping a configuration must not keep an edit by hand, or a file from before a 
 mean reading every file again. `plan-stamp` works as make does, for one `stat` of each file, and any doubt gives a complete plan.
 A test compares both ways on random edits of a commissioned network.
 
-## Where the time goes, commissioned
+## Replacing 300,000 files
+
+`commission` took 37 s on tmpfs and 111 s on ext4. That file system has `discard` and no journal, so each rename that frees a block waits for the disk.
+16,000 files in 8 processes (`run`, loaded host), scaled to 300,000:
+
+| Method | Stage and sync, s | Replace and sync, s |
+|---|---|---|
+| A new file, renamed over the old one | 10 to 12 | 25 |
+| The same, with the old file open, so that it is freed outside the directory's lock | 10 | 32 |
+| The same with 64 threads | 12 | 26 |
+| **One redo log for each process, then a write in place** | Under 1 | 4 to 5 |
+
+I expected the directory's lock to serialize the discards. The device does. A write in place allocates and frees nothing. The commit marker covers the logs, so the next command repeats an interrupted replay.
+A shorter text is padded with newlines before the truncation, so each state of a file parses. A link, or a file of over one page, is still renamed.
+
+`plan` now also loads the records in the process that writes them, beside the analysis. That alone took one new row from 12.8 to 9.0 s on the loaded host.
+
+`./run bench fleet page --commission-only` (`run`, 8 cores of an idle machine, that ext4, link keys). In the third column the host withheld its CPUs for 130 s in all:
+
+| Command, s | Run 1 | Run 3 | Run 2 | Must; goal |
+|---|---|---|---|---|
+| First `plan` | 29.3 | 26.8 | 22.1 | |
+| `commission` | 38.4 | 43.3 | 70.5 | 60; 15 |
+| `plan` after one new row, commissioned | 6.4 | 7.1 | 12.4 | 10; 2 |
+
+Both are now bound by one Python thread. At 80,000 radios, `commission` spends 4.3 s of its main process's 7 s of CPU on decoding the reports, which alone is 16 s at full size.
+Its 15 s need the reports to stay in the processes that check them. `plan` spends 2.5 s on the inventory and 4.7 s on reading, comparing and writing the records.
+
+## Where the time went, commissioned, before that
 
 | Phase, in order | s |
 |---|---|
@@ -36,6 +64,5 @@ A test compares both ways on random edits of a commissioned network.
 | In parallel: the analysis and `plan.json` (167 MB), 3.9; `stat` and the state, 4.2 | 4.4 |
 | Rename and exit | 1.4 |
 
-The commissioned case is above 10 s on this host. The report needs only `cooling_kelvin` of the state, so it could start before the state is
-loaded, and the premises could stay packed in memory; together they should save about 4 s. For 2 s, the inventory, the state and `plan.json` would all have to be
+For 2 s, the inventory, the state and `plan.json` would all have to be
 updated in place, for example in SQLite, and `plan.json` would no longer list each radio.

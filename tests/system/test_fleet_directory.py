@@ -80,6 +80,20 @@ def test_failed_write_leaves_the_old_plan_or_the_new_one(network, command, syste
         assert commission_and_read() in expected
 
 
+def test_shorter_configuration_replaces_a_file_but_not_the_other_name_of_a_link(tmp_path):
+    run_plan(tmp_path, INVENTORY)
+    configs = tmp_path / "plan/configs"
+    expected = read_files(configs)
+    run_plan(tmp_path, INVENTORY, "[settings]\ngrandmaster.domain = 45\nradio.domain = 45")
+    (backups := tmp_path / "backups").mkdir()
+    (backups / "gm-a").hardlink_to(configs / "gm-a.toml")
+    (configs / "gm-b.toml").rename(backups / "gm-b")
+    (configs / "gm-b.toml").symlink_to(backups / "gm-b")
+    expected_backups = read_files(backups)
+    run_plan(tmp_path, INVENTORY)
+    assert read_files(configs) == expected and read_files(backups) == expected_backups
+
+
 def test_full_disk_during_the_first_plan_leaves_no_partial_key(tmp_path):
     run_plan(tmp_path, INVENTORY)
     shutil.rmtree(tmp_path / "plan")
