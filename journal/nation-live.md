@@ -97,3 +97,51 @@ Host 46 ran 850 extra processes, and the 732 ns was [a first lock](first-lock-ac
 3. Does the fleet's monitoring follow 4,000 real relays through the three faults, within 600,000 series and 8 GiB?
 
 The last run needed about 212 cores on average and more at its peaks, so this one has 72 machines of 8 cores: one for the checker and the monitoring, and four to spare in case some are oversubscribed.
+
+## The second attempt: results
+
+Both runs are of f6d2b1e7 (`run`), and **both are void**, though by far less than the first. No void rule changed.
+
+| Run | Hosts | Void hosts | Last lock; transmission | Worst error | Violations |
+|---|---|---|---|---|---|
+| 45 s without faults, seed 7301 | 72 | 5 | 9.7 s; 27.8 s | 129 ns | None |
+| 300 s with the faults and the monitoring, seed 7302 | 84 | 8 | 10.2 s (stable: 18.1 s); 28.6 s | 140 ns before the power cut, 183 ns during it, **269 ns** at a first lock after it | 210 of `relock`; none of a safety promise |
+
+After the first, 14 machines were added, the two with the most stolen CPU were left out, and 14 others got 60% of a share. That was a poor guess: the machines that lost
+15 to 18% of their CPU in the second run had lost under 3% in the first. The median machine lost 3%, and was 58% idle.
+
+| Void because | Hosts |
+|---|---|
+| About 2 to 4% of the packets from other hosts took over 62.5 ms or were lost, mostly from one sender. Two of the four named senders lost 17% of their CPU, and the others 4 and 5% | 6 |
+| A radio host waited for a core in the cold start's first 4.5 s | 2 |
+
+The five late re-locks that the report lists are near the longest outages, which were on one host, which had a stall of 2.7 s in all and crossings of up to 380 ms. Their outages were up to 17 s; on all other hosts but one, under 0.5 s.
+The machines' network is a tunnel in a user process, so stolen CPU delays it. That was not measured directly.
+
+The cold start's limit is 5.5 s with this protocol, and 30,000 radios take 9.3 s. The first lock of the 96,000 radios after the power cut took up to 9.8 s.
+
+| Phase | Half done, s | 90% | All | Last host | User | Kernel | Interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| connect | -1.59 | -1.53 | -1.36 | 77 | 47.7% | 1.0% | 0.2% | 0.0% | 0.4% | 50.7% |
+| prepare | -0.47 | -0.26 | -0.03 | 77 | 13.7% | 19.1% | 0.2% | 0.0% | 0.6% | 66.3% |
+| wait | 0.00 | 0.00 | 0.00 | 83 | 0.2% | 0.7% | 0.1% | 0.0% | 0.2% | 98.8% |
+| warmup | 120.03 | 120.07 | 120.08 | 0 | 26.0% | 11.3% | 2.9% | 0.0% | 4.7% | 55.1% |
+| measure | 299.97 | 299.98 | 300.00 | 0 | 24.6% | 10.4% | 2.8% | 0.0% | 3.8% | 58.3% |
+| stop | 300.24 | 300.32 | 300.46 | 7 | 4.6% | 16.9% | 0.9% | 0.0% | 1.8% | 75.7% |
+| merge | 306.22 | 309.89 | 310.67 | 0 | 0.6% | 1.2% | 0.2% | 0.0% | 0.4% | 97.6% |
+| check | 319.19 | 319.19 | 319.19 | 0 | 25.6% | 1.8% | 0.2% | 0.0% | 0.1% | 72.4% |
+| Every radio locked | 8.08 | 8.51 | 10.18 | 33 |  |  |  |  |  |  |
+| Outage after crash at 150 s | 0.00 | 0.00 | 17.02 | 7 |  |  |  |  |  |  |
+| Outage after crash at 210 s | 0.00 | 27.42 | 29.84 | 55 |  |  |  |  |  |  |
+
+The lab took 213 cores for 12.2 million packets a second: 67 for servers, 121 for radios and 25 for gateways and checkers.
+
+| The monitoring of those 4,000 real relays | Result |
+|---|---|
+| Series; peak memory of Prometheus and of `serve` | 569,000; 2.5 and 0.9 GiB |
+| The page's data: median; slowest of 243 | 0.018 s; 0.73 s |
+| The grandmaster's death to its one alert | 12.2 s |
+| The power cut to its alerts | 15.9 s, but one for each of 1,331 relays |
+| After the power returned | Up to 30,465 incidents, and 3,800 alerts for single radios that had already locked, from a snapshot 9 s old |
+
+The worst gaps are now the tail of first locks, the alerts of a regional power cut, and a lab that needs every one of 84 machines to behave.
