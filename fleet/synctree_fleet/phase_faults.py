@@ -4,6 +4,7 @@ A server can be out of phase within its declared limits, as behind an asymmetric
 measure that itself, but each client that has another parent does.
 """
 
+import dataclasses
 import itertools
 import math
 import statistics
@@ -11,7 +12,7 @@ from collections import defaultdict
 
 from .inventory import index_clients
 from .plan import Plan
-from .snapshot import PhaseFault, Snapshot
+from .snapshot import NodeState, PhaseFault, Snapshot
 from .text_format import format_count, format_names
 
 # The share of the phase budget by which two parents may differ: 1.5 µs by default.
@@ -25,6 +26,14 @@ Differences = dict[tuple[str, str], dict[str, float]]
 
 def format_microseconds(value_ns: float) -> str:
     return f"{abs(value_ns) / 1000:,.1f} µs"
+
+
+def describe_difference(difference_ns: float, others: list[str], witness_count: int) -> str:
+    return (
+        f"is {format_microseconds(difference_ns)} "
+        f"{'ahead of' if difference_ns > 0 else 'behind'} {format_names(others)}, as "
+        f"{format_count(witness_count, 'client')} of both measure"
+    )
 
 
 class PhaseAnalyzer:
@@ -84,7 +93,103 @@ class PhaseAnalyzer:
             groups = {item[1] for item in comparisons if not names.isdisjoint(item[1])}
             names = names.union(*groups)
         differences = self.compute_differences([item for item in comparisons if item[1] in groups])
-        return Attribution(self, differences, snapshot).find_faults()
+        attribution = Attribution(self, differences, snapshot)
+        if not LinkFaults(attribution).errors_ns:
+            return attribution.find_faults()
+        # Anywhere below a faulty link, a second fault can cancel its error.
+        links = LinkFaults(Attribution(self, self.compute_differences(comparisons), snapshot))
+        return links.attribute_remainder() | links.describe_faults()
+
+    def list_steering_parents(self, name: str, snapshot: Snapshot) -> list[str]:
+        """Returns the active parent, and each standby that a relay can average with it."""
+        depth = len(self.list_chain(name, snapshot))
+        return [
+            parent
+            for parent in self.inventory[name].parents
+            if parent == snapshot[name].parent
+            or (
+                snapshot[parent].state == "locked"
+                and len(self.list_chain(parent, snapshot)) < depth
+            )
+        ]
+
+
+class LinkFaults:
+    """A server that disagrees with the only parent that steers it shows the error of that link.
+
+    These errors are subtracted from every difference, so that they hide no further fault.
+    """
+
+    def __init__(self, attribution: "Attribution") -> None:
+        self.attribution, self.analyzer = attribution, attribution.analyzer
+        snapshot = self.snapshot = attribution.snapshot
+        self.errors_ns: dict[str, float] = {
+            name: others[parent]
+            for name, others in attribution.disputes.items()
+            if (parent := snapshot[name].parent) in others
+            and self.analyzer.list_steering_parents(name, snapshot) == [parent]
+        }
+        self.causes: dict[str, frozenset[str] | None] = {}
+
+    def find_causes(self, name: str) -> frozenset[str] | None:
+        """Returns the faults that `name` inherits, or None if it inherits a part of one."""
+        if name not in self.causes:
+            self.causes[name] = None  # Scrapes of different times can show a loop.
+            parents = self.analyzer.list_steering_parents(name, self.snapshot)
+            first, *others = set(map(self.find_causes, parents)) or {frozenset[str]()}
+            if first is not None and not others:
+                self.causes[name] = first | (self.errors_ns.keys() & {name})
+        return self.causes[name]
+
+    def sum_errors(self, name: str, client: str) -> float:
+        """Returns the faults' part of the server's error, as `client` measures it."""
+        # Two neighbors in a ring measure each other through the one link between them.
+        if client in self.analyzer.clients and (
+            self.snapshot[client].parent == name or self.snapshot[name].parent == client
+        ):
+            name = client
+        return sum(map(self.errors_ns.__getitem__, self.find_causes(name) or ()))
+
+    def subtract_bound(self, name: str, causes: frozenset[str]) -> NodeState:
+        """Removes what the faulty links add to the bound, which they have used up."""
+        if (bound_ns := self.snapshot[name].bound_ns) is None:
+            return self.snapshot[name]
+        for cause in map(self.snapshot.__getitem__, causes):
+            bound_ns -= (cause.bound_ns or 0) - (self.snapshot[str(cause.parent)].bound_ns or 0)
+        return dataclasses.replace(self.snapshot[name], bound_ns=bound_ns)
+
+    def attribute_remainder(self) -> dict[str, PhaseFault]:
+        differences, snapshot = {}, self.snapshot.copy()
+        for pair, values in self.attribution.differences.items():
+            first, second = map(self.find_causes, pair)
+            if first is None or second is None:
+                continue
+            differences[pair] = {
+                client: value - self.sum_errors(pair[0], client) + self.sum_errors(pair[1], client)
+                if first or second or client in self.analyzer.clients
+                else value
+                for client, value in values.items()
+            }
+            snapshot |= dict(zip(pair, map(self.subtract_bound, pair, (first, second))))
+        return Attribution(self.analyzer, differences, snapshot).find_faults()
+
+    def describe_faults(self) -> dict[str, PhaseFault]:
+        faults, attribution = {}, self.attribution
+        for name, error_ns in self.errors_ns.items():
+            parents = [str(self.snapshot[name].parent)]
+            followers = self.analyzer.collect_followers(name, self.snapshot)
+            members = followers.union(
+                *(
+                    attribution.list_witnesses(item, list(attribution.disputes[item]))
+                    for item in followers & attribution.disputes.keys()
+                )
+            )
+            witnesses = attribution.list_witnesses(name, parents)
+            faults[name] = PhaseFault(
+                describe_difference(error_ns, parents, len(witnesses)),
+                attribution.list_radios(members),
+            )
+        return faults
 
 
 class Attribution:
@@ -231,9 +336,7 @@ class Attribution:
             )
             explained_names |= members
             faults[cause] = PhaseFault(
-                f"is {format_microseconds(difference_ns)} "
-                f"{'ahead of' if difference_ns > 0 else 'behind'} {format_names(others)}, as "
-                f"{format_count(len(witnesses), 'client')} of both measure",
+                describe_difference(difference_ns, others, len(witnesses)),
                 self.list_radios(members),
             )
         for name, others in ties.items():
@@ -245,9 +348,13 @@ class Attribution:
                     )
                 )
                 explained_names |= members
-                faults[name] = PhaseFault(
+                # A server that agrees with its parent has only inherited the difference.
+                origins = [self.list_agreeing_chain(item)[-1] for item in (name, *others)]
+                if len(set(origins)) < len(origins):
+                    origins = [name, *others]
+                faults[origins[0]] = PhaseFault(
                     f"differs by {format_microseconds(self.disputes[name][others[0]])} from "
-                    f"{format_names(others)}, and no other server shows which is out of phase",
+                    f"{format_names(origins[1:])}, and no other server shows which is out of phase",
                     self.list_radios(members),
                 )
         for (first, second), values in self.differences.items():

@@ -1,5 +1,6 @@
 """The incident `out_of_phase` in rings, where the relays below a fault inherit its error."""
 
+import random
 import sys
 
 import pytest
@@ -41,7 +42,7 @@ def analyzer(tmp_path_factory):
     return PhaseAnalyzer(load_plan(directory / "plan"))
 
 
-def find_faults(analyzer, shifts_ns):
+def find_faults(analyzer, shifts_ns, common_bound_ns=None):
     """`shifts_ns` has the asymmetry of the fibre from each relay to its active parent."""
     errors_ns, snapshot = {}, {}
     for name, parents in PARENTS.items():
@@ -49,7 +50,7 @@ def find_faults(analyzer, shifts_ns):
         while PARENTS[chain[-1]]:
             chain.append(PARENTS[chain[-1]][0])
         errors_ns[name] = sum(shifts_ns.get(item, 0) for item in chain)
-        bound_ns = sum(60 + abs(shifts_ns.get(item, 0)) for item in chain)
+        bound_ns = common_bound_ns or sum(60 + abs(shifts_ns.get(item, 0)) for item in chain)
         snapshot[name] = NodeState("locked", parents[0] if parents else None, bound_ns=bound_ns)
 
     def compute_offset_ns(name, parent):
@@ -75,7 +76,28 @@ def test_faults_in_two_rings_are_not_attributed_to_the_core(analyzer, north_inde
     assert find_faults(analyzer, shifts_ns).keys() == shifts_ns.keys()
 
 
-@pytest.mark.xfail(strict=True, reason="see journal/bugs/several-phase-faults.md")
-def test_each_fault_in_one_ring_is_named(analyzer):
-    shifts_ns = {"north-1": 3800, "north-5": -2500}
+@pytest.mark.parametrize(
+    "shifts_ns",
+    [
+        {"north-1": 3800, "north-5": -2500},
+        {"north-1": 3800, "north-2": 2500},
+        {"north-5": -3370, "north-3": 3668},
+        {"south-5": 2980, "north-2": -3759, "south-1": 2402},
+    ],
+)
+def test_each_fault_in_one_ring_is_named(analyzer, shifts_ns):
     assert find_faults(analyzer, shifts_ns).keys() == shifts_ns.keys()
+
+
+def test_equal_bounds_implicate_no_healthy_relay_alone(analyzer):
+    generator, names = random.Random(1), [
+        name for name in PARENTS if name.startswith(("north", "south"))
+    ]
+    for _ in range(200):
+        shifts_ns = {
+            name: generator.choice((-1, 1)) * generator.uniform(2000, 3800)
+            for name in generator.sample(names, generator.randint(1, 3))
+        }
+        faults = find_faults(analyzer, shifts_ns, 4500)
+        decided = {name for name in faults if "no other server" not in faults[name].summary}
+        assert decided <= shifts_ns.keys()
