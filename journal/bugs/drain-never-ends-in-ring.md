@@ -7,7 +7,7 @@
   parent neither prefers nor weights it for a hold-down, so that the edge can reverse. The loop rule is unchanged.
 - **Test.** `RingDrainTest`.
 - **Cost.** After `undrain`, a relay returns no sooner than 20 s after it left. A descendant is still listed as `usable`: labels do not tell it from any
-  deeper relay. The request stops at a relay without an alternate of its own, and at one of release 0.6.0.
+  deeper relay. The request stops at a relay of release 0.7.0 without an alternate of its own.
 - **Rejected.** Setting the flag for every client: the blocked parent would see its own request on its alternate, and standard clients would get class 165.
-- **Open.** `drain_stops_at_single_parent_relay`, with the expected failure `KnownFailureDrainStopsAtARelayWithOneParent`. Not attempted: a relay cannot tell a forwarded
-  flag from its parent's own, so forwarding without an alternate would move the subtree of every single-parent relay at each drain. A fix needs another flag in the status.
+- **Later.** The request stopped at a relay with one parent. Forwarding every drain there would have moved the subtree of each such relay at each drain, so the status now marks a
+  forwarded one, and a relay without another leased source passes on only that. Tests: `DrainPassesARelayWithOneParent` and `RelayWithOneParentDoesNotPassOnItsParentsOwnDrain`.

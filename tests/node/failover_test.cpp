@@ -1,5 +1,4 @@
 // Locking, failover and the loop rule on whole nodes.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/node/test_network.hpp"
@@ -229,7 +228,7 @@ TEST(BlockedDrainTest, BranchRelayChangesItsParentOnceAndReturnsAfterTheDrain) {
   EXPECT_TRUE(network.run_until([&] { return branch.get_status().parents[0].active; }, 30s));
 }
 
-TEST(BlockedDrainTest, KnownFailureDrainStopsAtARelayWithOneParent) {
+TEST(BlockedDrainTest, DrainPassesARelayWithOneParent) {
   TestNetwork network;
   network.add_host(Role::kGrandmaster);
   const TestNetwork::Host& draining_relay = network.add_host(Role::kRelay, {0});
@@ -242,8 +241,24 @@ TEST(BlockedDrainTest, KnownFailureDrainStopsAtARelayWithOneParent) {
 
   draining_relay.node->set_draining(true);
   EXPECT_FALSE(network.run_until([&] { return !client.is_locked(); }, 60s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(draining_relay.get_status().server.active_client_count, 0),
-                          "active_client_count");
+  EXPECT_EQ(draining_relay.get_status().server.active_client_count, 0);
+}
+
+TEST(BlockedDrainTest, RelayWithOneParentDoesNotPassOnItsParentsOwnDrain) {
+  TestNetwork network;
+  network.add_host(Role::kGrandmaster);
+  const TestNetwork::Host& draining_relay = network.add_host(Role::kRelay, {0});
+  network.add_host(Role::kRelay, {1});
+  const TestNetwork::Host& client = network.add_host(Role::kRelay, {2, 5});
+  network.run_for(60s);
+  network.add_host(Role::kRelay, {0});
+  network.add_host(Role::kRelay, {4});
+  network.run_for(150s);
+  ASSERT_TRUE(client.get_status().parents[0].active);
+  ASSERT_EQ(client.get_status().parents[1].condition, SourceCondition::kUsable);
+
+  draining_relay.node->set_draining(true);
+  EXPECT_FALSE(network.run_until([&] { return !client.get_status().parents[0].active; }, 30s));
 }
 
 TEST_F(FailoverTest, RemovingTheActiveParentKeepsTheLock) {

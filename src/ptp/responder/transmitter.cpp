@@ -38,6 +38,8 @@ void add_status(const ServiceSnapshot& snapshot, const SessionTlv& session, bool
     return;
   }
   reply.status = snapshot.status;
+  reply.status->is_drain_forwarded =
+      is_draining && overflow_distance == 0 && !snapshot.status.draining;
   reply.status->draining |= is_draining;
   reply.status->overflow_distance = overflow_distance;
 }

@@ -87,7 +87,8 @@ Premises read_premises_item(ByteReader& data) {
   ByteWriter data = append_extension(writer, Extension::kStatus, kStatusSize);
   const ServedTime& served = status.served;
   data.write(pack_flags(status.draining, served.followed_time.has_value(), served.follows_suspect,
-                        served.is_confirmed, status.has_healthy_holdover));
+                        served.is_confirmed, status.has_healthy_holdover,
+                        status.is_drain_forwarded));
   data.write(served.withdrawal_count);
   write_chain(data, status);
   data.write(served.branch);
@@ -113,7 +114,8 @@ Premises read_premises_item(ByteReader& data) {
   ServedTime& served = status.served;
   bool has_followed_time = false;
   unpack_flags(data.read<std::uint8_t>(), status.draining, has_followed_time,
-               served.follows_suspect, served.is_confirmed, status.has_healthy_holdover);
+               served.follows_suspect, served.is_confirmed, status.has_healthy_holdover,
+               status.is_drain_forwarded);
   served.follows_suspect &= has_followed_time;
   served.withdrawal_count = data.read<std::uint8_t>();
   read_chain(data, status);
