@@ -199,6 +199,7 @@ ReplyGenerator Daemon::handle_request(std::string_view request_line) {
 
 Json Daemon::execute_command(const std::string& command, const Json& request) {
   if (command == "status") return get_status();
+  if (command == "performance") return performance_records_.encode_records();
   if (command == "monitor") return client_reporter_.encode_clients();
   if (command == "monotonic-time") return read_monotonic_time().time_since_epoch().count();
   if (command == "clock-offset") return get_leased_reference().measure_clock_offset().count();
@@ -265,8 +266,9 @@ Json Daemon::get_status() {
 }
 
 void Daemon::update_report(ReportPublisher& publisher, MonotonicTime now) {
-  publisher.update_report(now, config_, get_node_status(), runtime_.get_counters(),
-                          alarms_.get_messages());
+  const NodeStatus status = get_node_status();
+  publisher.update_report(now, config_, status, runtime_.get_counters(), alarms_.get_messages());
+  performance_records_.add_sample(now, status);
 }
 
 ReplyGenerator Daemon::reload_config() {

@@ -14,6 +14,7 @@
 #include "daemon/lost_grant_canceller.hpp"
 #include "daemon/metrics/client_reporter.hpp"
 #include "daemon/metrics/metrics_exporter.hpp"
+#include "daemon/metrics/performance_records.hpp"
 #include "daemon/metrics/report_service.hpp"
 #include "daemon/output/chrony_output.hpp"
 #include "daemon/output/management_socket.hpp"
@@ -65,6 +66,7 @@ class Daemon {
   Timer port_state_timer_;   ///< Expires after each event of `runtime_`, even of its constructor.
   AlarmSet alarms_;
   LeapTableMonitor leap_table_monitor_{loop_, runtime_, config_, alarms_};
+  PerformanceRecords performance_records_;
   ReportService report_service_{loop_, config_.node, [this](auto& publisher, MonotonicTime now) {
                                   update_report(publisher, now);
                                 }};

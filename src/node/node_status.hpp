@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "clock/clock_record.hpp"
+#include "core/sample.hpp"
 #include "integrity/frequency_reference.hpp"
 #include "integrity/source_bound.hpp"
 #include "ptp/multicast/port_config.hpp"
@@ -46,6 +47,8 @@ struct ParentStatus {
   std::uint32_t key_id = 0;  ///< The key that authenticated its last message, or 0.
   /// Calibrated half of (downstream - upstream delay), if the round trip is the assumed one.
   std::optional<Interval> asymmetry_ns;
+  /// Receive minus transmit time of the last packets, each by the clock of its end.
+  PerDirection<std::optional<double>> delays_ns;
 };
 
 struct ReferenceStatus {

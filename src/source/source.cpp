@@ -186,6 +186,7 @@ void Source::add_samples(const SampleList& samples) {
     link.set_exchange_period(from_seconds(1 / session_.get_rate_hz()));
   for (Sample sample : samples) {
     sample.steering_error_ns = static_cast<float>(compute_steering_error_ns(sample.remote_time));
+    last_timestamps_[sample.direction] = {sample.local_time, sample.remote_time};
     const std::uint32_t break_count = link.get_break_count();
     const std::uint32_t floor_change_count = link.get_floor_change_count();
     const LinkBound::AcceptedSamples accepted_samples = link.add_sample(sample);
@@ -372,6 +373,18 @@ ParentStatus Source::get_status(Instant now, const ClockReading& clock) const {
     status.error_ns = error_ns.shift(*status.offset_ns);
     status.frequency_ppb = estimate.rate_ppb;
     status.assurance = estimate_->set.get_assurance();
+  }
+  if (const auto& reply = session_.get_reply()) {
+    const TimeEstimate own{now.oscillator, clock.time, clock.frequency_ppb};
+    for (const Direction direction : kDirections) {
+      const auto [local_time, remote_time] = last_timestamps_[direction];
+      if (abs(now.oscillator - local_time) > kLeaseDuration) continue;
+      const OscillatorTime parent_time{remote_time.time_since_epoch()};
+      status.delays_ns[direction] =
+          get_sign(direction) *
+          to_nanoseconds(reply->status.estimate.extrapolate(parent_time).time -
+                         own.extrapolate(local_time).time);
+    }
   }
   return status;
 }

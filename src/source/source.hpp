@@ -90,6 +90,8 @@ class Source final : public TimeSource {
   double max_timestamp_error_ns_;
   std::optional<SourceEstimate> estimate_;
   FusionOffset fusion_offset_;
+  /// The two timestamps of the last packet in each direction, for `ParentStatus::delays_ns`.
+  PerDirection<std::pair<OscillatorTime, RemoteTime>> last_timestamps_;
   std::optional<LinkKey> link_key_;
   SampleArchive archive_;
   std::unique_ptr<LinkSamples>

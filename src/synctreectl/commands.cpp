@@ -18,6 +18,7 @@
 #include "feeder/gpsd_parser.hpp"
 #include "feeder/ts2phc_parser.hpp"
 #include "synctreectl/oran_sync.hpp"
+#include "synctreectl/performance_model.hpp"
 #include "synctreectl/ptp4l_import.hpp"
 #include "synctreectl/text_output.hpp"
 #include "util/file_descriptor.hpp"
@@ -104,6 +105,12 @@ void print_clients(const CommandOptions& options) {
 
 void print_monitored_clients(const CommandOptions& options) {
   print_result(options, create_client(options).send_request("monitor"), format_monitored_clients);
+}
+
+void print_performance_records(const CommandOptions& options) {
+  const Json records = create_client(options).send_request("performance");
+  fmt::print("{}", options.json ? encode_performance_model(records).dump(2) + '\n'
+                                : format_performance_records(records));
 }
 
 void print_ports(const CommandOptions& options) {

@@ -23,6 +23,7 @@ void print_status(const CommandOptions& options);
 void print_sources(const CommandOptions& options);
 void print_clients(const CommandOptions& options);
 void print_monitored_clients(const CommandOptions& options);
+void print_performance_records(const CommandOptions& options);
 void print_ports(const CommandOptions& options);
 /// Reads the clock page, which needs no daemon. With only `socket_path` set, it asks the daemon.
 void print_neighbors(const CommandOptions& options);

@@ -36,6 +36,8 @@ void add_query_commands(CLI::App& app, CommandOptions& options) {
       ->callback([&] { print_neighbors(options); })
       ->add_option("--page", options.page_path, "The clock page; without it, -s asks the daemon")
       ->default_str(SYNCTREE_DEFAULT_PAGE_PATH);
+  app.add_subcommand("performance", "Show the 15-minute and 24-hour records of IEEE 1588")
+      ->callback([&] { print_performance_records(options); });
   app.add_subcommand("o-ran-sync", "Print the status as JSON of the YANG model o-ran-sync")
       ->callback([&] { print_oran_sync(options); });
   auto* wait = app.add_subcommand("wait-locked", "Wait until the clock is locked");

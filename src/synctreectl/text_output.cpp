@@ -207,6 +207,21 @@ std::string format_neighbors(const Json& neighbors) {
   return format_table(rows);
 }
 
+std::string format_performance_records(const Json& records) {
+  std::vector<Row> rows{{"INDEX", "AGE_S", "COMPLETE", "LOCKED_S", "MAX_BOUND_NS", "OFFSET_NS",
+                         "MIN", "MAX", "STDDEV", "PATH_DELAY_NS", "MIN", "MAX", "STDDEV"}};
+  for (const Json& record : records) {
+    Row& row = rows.emplace_back();
+    for (const char* key : {"index", "age_s", "complete", "locked_s", "max_bound_ns"})
+      row.push_back(format_member(record, key));
+    for (const char* name : {"offset_ns", "mean_path_delay_ns"}) {
+      for (const char* key : {"average", "minimum", "maximum", "stddev"})
+        row.push_back(format_member(record.at(name), key));
+    }
+  }
+  return format_table(rows);
+}
+
 std::string format_clients(const Json& clients) {
   std::vector<Row> rows{
       {"ADDRESS", "IDENTITY", "TYPE", "STANDBY", "RATE_HZ", "REMAINING_S", "KEY"}};

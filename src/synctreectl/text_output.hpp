@@ -16,6 +16,7 @@ namespace synctree {
 [[nodiscard]] std::string format_neighbors(const Json& neighbors);
 [[nodiscard]] std::string format_clients(const Json& clients);
 [[nodiscard]] std::string format_monitored_clients(const Json& clients);
+[[nodiscard]] std::string format_performance_records(const Json& records);
 [[nodiscard]] std::string format_ports(const Json& ports);
 
 }  // namespace synctree

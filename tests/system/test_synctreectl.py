@@ -292,3 +292,29 @@ def test_digest_follows_the_values_of_the_running_configuration(network):
     daemon.write_config()
     daemon.run_ctl("reload", expected_status=2)
     assert list_changed_digests() == {"digest", "restart_digest", "paths_digest"}
+
+
+def test_performance_records_have_the_delays_of_the_link(grandmaster, radio):
+    grandmaster.start()
+    radio.start()
+
+    def find_record():
+        (instance,) = radio.query_json("performance")["ieee1588-ptp-tt:ptp"]["instances"][
+            "instance"
+        ]
+        records = instance["performance-monitoring-ds"].get("record-list", [{}])
+        return int(records[0].get("stddev-mean-path-delay", 0)) > 0 and records
+
+    current, day = wait_until(find_record, "a record has two samples")
+    assert (current["index"], day["index"], current["period-complete"]) == (0, 97, False)
+    down_ns, up_ns, mean_ns = (
+        int(current[f"average-{name}-delay"]) / 2**16
+        for name in (
+            "time-transmitter-time-receiver",
+            "time-receiver-time-transmitter",
+            "mean-path",
+        )
+    )
+    assert 0 < mean_ns < 1e8 and mean_ns == pytest.approx((down_ns + up_ns) / 2)
+    assert abs(down_ns - up_ns) < 2 * (mean_ns + radio.config["phase_budget_ns"])
+    assert radio.run_ctl("performance").stdout.startswith("INDEX")

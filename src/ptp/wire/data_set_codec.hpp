@@ -8,11 +8,15 @@
 
 namespace synctree::layout {
 
-inline void write_time_interval(ByteWriter& writer, double interval_ns) {
+[[nodiscard]] inline std::int64_t to_time_interval(double interval_ns) {
   // A TimeInterval holds nanoseconds times 2^16, up to about 39 hours.
   constexpr double kMaxTimeIntervalNs = 1.4e14;
-  writer.write<std::int64_t>(std::llrint(
-      std::ldexp(std::clamp(interval_ns, -kMaxTimeIntervalNs, kMaxTimeIntervalNs), 16)));
+  return std::llrint(
+      std::ldexp(std::clamp(interval_ns, -kMaxTimeIntervalNs, kMaxTimeIntervalNs), 16));
+}
+
+inline void write_time_interval(ByteWriter& writer, double interval_ns) {
+  writer.write(to_time_interval(interval_ns));
 }
 
 inline void write_parent_data_set(ByteWriter& writer, PortIdentity parent_port,
