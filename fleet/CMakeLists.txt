@@ -13,16 +13,18 @@ function(add_fleet_files type destination)
 endfunction()
 
 file(GLOB modules CONFIGURE_DEPENDS synctree_fleet/*.py)
+file(GLOB event_modules CONFIGURE_DEPENDS synctree_events/*.py)
 file(GLOB page_files CONFIGURE_DEPENDS page/*)
 set(report_page ${PROJECT_SOURCE_DIR}/lab/report/page)
 
 add_fleet_files(FILES lib/synctree/synctree_fleet ${modules})
+add_fleet_files(FILES lib/synctree/synctree_events ${event_modules})
 add_fleet_files(FILES share/synctree/fleet
   fleet-alerts.yml ${PROJECT_SOURCE_DIR}/packaging/prometheus/synctree-alerts.yml)
 add_fleet_files(FILES share/synctree/fleet/page
   ${page_files} ${report_page}/report.css ${report_page}/elements.js ${report_page}/chart.js)
 add_fleet_files(FILES share/synctree/fleet/samples samples/inventory.csv samples/classes.toml)
-add_fleet_files(PROGRAMS bin synctree-fleet)
+add_fleet_files(PROGRAMS bin synctree-events synctree-fleet)
 
 add_custom_target(synctree_fleet ALL DEPENDS ${fleet_outputs})
 add_dependencies(synctree_fleet synctree-lab)
