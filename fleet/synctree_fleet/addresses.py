@@ -7,6 +7,8 @@ import socket
 MAC_ADDRESS_PATTERN = re.compile(
     r"[0-9a-f]{2}([:-]?)(?:[0-9a-f]{2}\1){4}[0-9a-f]{2}|(?:[0-9a-f]{4}\.){2}[0-9a-f]{4}"
 )
+# A daemon reports no MAC address, so this and a grandmaster's name identify its G.8275.1 links.
+ETHERNET_PREFIX = "ethernet:"
 
 
 def parse_address(text: str, column: str = "address") -> str:
@@ -30,7 +32,7 @@ def parse_address(text: str, column: str = "address") -> str:
 def parse_mac_address(text: str) -> str:
     """Returns the canonical form of a unicast MAC address."""
     if not MAC_ADDRESS_PATTERN.fullmatch(text := text.lower()):
-        raise ValueError(f"address must be a MAC address with parent_interface, got {text!r}")
+        raise ValueError(f"address must be a MAC address on an Ethernet port, got {text!r}")
     packed = bytes.fromhex(re.sub("[:.-]", "", text))
     if packed[0] & 1 or not any(packed):
         raise ValueError(f"address must be a unicast address, got {text!r}")

@@ -23,7 +23,7 @@ STATE_VERSION = 4
 OPTIONS_PATTERN = re.compile(
     rb'{\n "version": %d,\n "cooling_kelvin": (\d{1,3}),\n "active_key_id": (\d+),' % STATE_VERSION
 )
-TEXT_PREMISE_KEYS = ("name", "timestamping", "interface")
+TEXT_PREMISE_KEYS = ("name", "timestamping", "interface", "ethernet_link")
 # The members that `remove_link` clears.
 LINK_RECORD_NAMES = """calibrations calibrated_round_trips_ns surveyed_round_trips_ns
 lowest_round_trips_ns suspended_links survey_premises lengthened_links""".split()

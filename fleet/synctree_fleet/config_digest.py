@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from .classes import Table
+from .client_ports import convert_parents_to_ports
 from .config_text import format_config
 from .installation import SYNCTREECTL
 
@@ -90,6 +91,7 @@ def compute_clients_digest(config: Table) -> str:
 
 def list_selected_associations(config: Table) -> list[int]:
     """Returns each spp that a parent, a network or an Ethernet port selects."""
+    config = convert_parents_to_ports(config)
     networks = config.get("authentication", {}).get("network", ())
     tables = (*config.get("parent", ()), *networks, *config.get("ethernet_port", ()))
     return [keys["spp"] for table in tables if (keys := table.get("authentication"))]
@@ -103,7 +105,7 @@ def compute_config_digest(
     link_checksum: str = "",
 ) -> ConfigDigest:
     """`keys` and `allows_mutable` describe the node's association, and `other_keys` the others."""
-    table = config.copy()
+    table = convert_parents_to_ports(config).copy()
     paths, edit_time_ms = table.pop("paths", {}), table.pop(EDIT_TIME_KEY, 0)
     if "authentication" in table:
         table |= {"authentication.keys": keys, "authentication.allow_mutable": allows_mutable}

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from .classes import Table
+from .client_ports import convert_ports_to_parents
 from .config_text import CONFIG_HEADER, parse_config
 from .inventory import Node
 from .limit_edits import (
@@ -31,7 +32,7 @@ def iterate_configs(directory: Path, excluded_names: Iterable[str]) -> Iterator[
 def find_edit(old_content: bytes, config: Table) -> tuple[bool, bool]:
     """Returns whether `config` withdraws a limit that daemons export, and one that they do not."""
     try:
-        old_config = parse_config(old_content.decode())
+        old_config = convert_ports_to_parents(parse_config(old_content.decode()))
         limits = extract_node_limits(old_config), extract_path_limits(old_config)
         return withdraws_exported_limit(*limits, config), withdraws_unexported_limit(
             old_config, config

@@ -6,6 +6,7 @@ import re
 import tomllib
 
 from .classes import Table
+from .client_ports import convert_parents_to_ports
 
 CONFIG_HEADER = "# Written by synctree-fleet, which replaces any edit.\n"
 STRING_ENCODER = json.JSONEncoder(ensure_ascii=False)
@@ -34,7 +35,7 @@ def format_members(table: Table) -> str:
 def format_config(config: Table) -> str:
     """The keys must be bare keys of TOML."""
     text, tables_text = CONFIG_HEADER, ""
-    for key, value in config.items():
+    for key, value in convert_parents_to_ports(config).items():
         if type(value) is dict:
             tables_text += f"\n[{key}]\n{format_members(value)}"
         elif type(value) is list and value and all(type(element) is dict for element in value):

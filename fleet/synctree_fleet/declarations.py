@@ -74,6 +74,12 @@ class Declarations:
         limits = self.classes.get_oscillator_limits(node) | self.get_network_limits(node)
         if node.third_party:  # Its event messages are shorter, and so are their round trips.
             limits["timestamping"] = "third_party"
+        if node.client_interface:
+            port = node.settings.third_party.get("ethernet_port", {})
+            latencies_ns = [port.get(f"{side}_latency_ns", 0) for side in ("ingress", "egress")]
+            limits[
+                "ethernet_link"
+            ] = f"{node.management_address} {node.client_interface} {latencies_ns}"
         if node.role == "grandmaster":
             limits["max_error_ns"] = self.classes.get_reference_error_ns(node)
             limits["max_steering_ppb"] = self.classes.get_max_steering_ppb(node)

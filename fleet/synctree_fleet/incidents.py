@@ -44,7 +44,7 @@ class IncidentFinder:
         self.planned_paths = {name: route.path for name, route in router.routes.items()}
         # In lower case, for the search.
         self.search_texts = [
-            f"{name.lower()}\n{node.address}" for name, node in self.inventory.items()
+            f"{name.lower()}\n{node.get_listed_address()}" for name, node in self.inventory.items()
         ]
         self.planned_radios: dict[str, list[str]] = {name: [] for name in self.clients}
         for group in group_radios(self.inventory, router):

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .addresses import MAC_ADDRESS_PATTERN, parse_address, parse_mac_address
+from .addresses import ETHERNET_PREFIX, MAC_ADDRESS_PATTERN, parse_address, parse_mac_address
 from .classes import Classes
 from .files import InputError
 from .neighbors import iterate_neighbor_errors
@@ -30,6 +30,7 @@ OPTIONAL_COLUMNS = (
     "third_party",
     "parent_interface",
     "neighbors",
+    "client_interface",
 )
 COLUMNS = REQUIRED_COLUMNS + OPTIONAL_COLUMNS
 OWN_COLUMNS = ("name", "address", "management_address", "parents", "neighbors")
@@ -65,10 +66,15 @@ class Node:
     max_round_trip_change_ns: int | None
     third_party: bool  # It has no synctree.
     parent_interface: str  # Of a third-party radio on a G.8275.1 port. Its address is then a MAC.
+    # Of a third-party grandmaster on such ports. Its MAC address is then `management_address`.
+    client_interface: str
     settings: NodeSettings
     # Equal for nodes to whose bound a link of one class to one parent adds the same.
     class_key: object
     neighbors: Sequence[str] = ()  # Those that its own row names.
+
+    def get_listed_address(self) -> str:
+        return self.management_address if self.client_interface else self.address
 
     def get_link(self, parent: "Node") -> str:
         return self.links[self.parents.index(parent.name)]
@@ -174,6 +180,8 @@ def check_third_party_cells(row: dict[str, str], third_party: bool, parent_count
         raise ValueError("gnss_error_ns must be empty for a third party")
     if row["parent_interface"] and not (third_party and role == "radio" and parent_count == 1):
         raise ValueError("parent_interface requires a third_party radio with one parent")
+    if row["client_interface"] and not (third_party and role == "grandmaster"):
+        raise ValueError("client_interface requires a third_party grandmaster")
 
 
 def parse_shared_cells(
@@ -210,7 +218,7 @@ def parse_shared_cells(
     for column in ("burst_down", "burst_up"):
         if row[column]:
             check_class_name(column, "burst", row[column], classes)
-    for column in ("interface", "parent_interface"):
+    for column in ("interface", "parent_interface", "client_interface"):
         if row[column] and not INTERFACE_PATTERN.fullmatch(row[column]):
             raise ValueError(f"{column} must be a Linux interface name, got {row[column]!r}")
     tables = classes.document.get("settings", {})
@@ -236,6 +244,7 @@ def parse_shared_cells(
         change_ns,
         third_party,
         row["parent_interface"],
+        row["client_interface"],
         settings,
         repr((role, oscillator, gnss_error_ns, third_party, settings.budget_key)),
     )
@@ -292,10 +301,17 @@ class RowParser:
         node = Node(line_number, name, address, management_address, *members)
         if neighbors:
             node.neighbors = neighbors.split()
+        if node.client_interface:
+            node.address, node.management_address = ETHERNET_PREFIX + name, parse_mac_address(
+                address
+            )
+            return node
         if node.parent_interface:
             node.address = parse_mac_address(address)
         elif node.third_party and MAC_ADDRESS_PATTERN.fullmatch(address.lower()):
-            raise ValueError(f"the MAC address {address} requires a radio with parent_interface")
+            raise ValueError(
+                f"the MAC address {address} requires parent_interface or client_interface"
+            )
         else:
             node.address = parse_address(address)
         if management_address:
@@ -321,6 +337,10 @@ def check_parents(node: Node, inventory: Inventory, rejected_names: set[str]) ->
             raise ValueError(f"parents names a radio, which serves no clients: {name!r}")
         elif node.parents.count(name) > 1:
             raise ValueError(f"parents names a node twice: {name!r}")
+        elif parent.client_interface:
+            others = filter(None, map(inventory.get, node.parents))
+            if sum(other.client_interface == parent.client_interface for other in others) > 1:
+                raise ValueError(f"two parents have the client_interface {parent.client_interface}")
         elif (":" in parent.address) != (":" in node.address):
             raise ValueError(f"address {node.address} has another IP version than parent {name!r}")
         elif node.settings.domain != parent.settings.domain:

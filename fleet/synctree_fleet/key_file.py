@@ -191,7 +191,10 @@ def revoke_link_keys(plan: Plan, ring: KeyRing) -> list[str]:
             f"--revoke-keys names {format_names(names)}, which the inventory lacks; a removed "
             "node loses its keys without this option"
         )
-    new_names = {node.address: node.name for node in plan.list_affected_nodes()}
+    if names := [name for name in plan.revoked_names if plan.inventory[name].third_party]:
+        raise InputError(f"--revoke-keys names the third party {format_names(names)}; edit sa.cfg")
+    nodes = [node for node in plan.list_affected_nodes() if not node.third_party]
+    new_names = {node.address: node.name for node in nodes}
     names = ring.links.record_addresses(plan.former_names, new_names, plan.inventory)
     for name in dict.fromkeys(plan.revoked_names):
         ring.links.revoke_address(plan.inventory[name].address)

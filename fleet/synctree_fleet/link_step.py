@@ -7,6 +7,7 @@ link cannot confirm.
 import math
 from collections.abc import Callable, Iterable
 
+from .addresses import ETHERNET_PREFIX
 from .classes import Table
 from .commissioning_state import make_link_key
 from .declarations import DEFAULT_PATH_LIMITS, PATH_LIMIT_KEYS
@@ -14,7 +15,6 @@ from .inventory import MAX_PARENT_COUNT, Node
 from .network_view import NetworkView
 from .node_config import ConfigBuilder
 from .running_fleet import (
-    ETHERNET_LINK_ADDRESS,
     LINK_OPTION_DEFAULTS,
     MEASURING_CONDITIONS,
     RunningLink,
@@ -153,7 +153,7 @@ class LinkStep:
             missing_count = int(not self.has_usable_path(self.tables.keys() - restarts))
         for address, link in self.links.items():
             has_room = len(self.tables) < MAX_PARENT_COUNT - bool(self.node.gnss_error_ns)
-            is_retainable = address not in self.parents and address != ETHERNET_LINK_ADDRESS
+            is_retainable = address not in self.parents and not address.startswith(ETHERNET_PREFIX)
             if is_retainable and missing_count > 0 and has_room:
                 if link.condition in (*MEASURING_CONDITIONS, "loop_rule") or not self.tables:
                     self.retain_link(address)

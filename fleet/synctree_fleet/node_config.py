@@ -25,6 +25,7 @@ MAX_CONFIG_SIZE = 1 << 20  # The limit of synctreed.
 # More addresses are merged into prefixes, to stay within MAX_CONFIG_SIZE.
 MAX_LISTED_ADDRESS_COUNT = 20_000
 MAX_NEIGHBOR_NAME_SIZE = 63
+DEFAULT_LOCAL_PRIORITY = 128
 
 
 def list_networks(addresses: list[str]) -> list[str]:
@@ -52,10 +53,17 @@ class ConfigBuilder:
     def third_party_radios(self) -> dict[str, list[Node]]:
         return index_third_party_radios(self.plan)
 
+    @functools.cached_property
+    def ethernet_grandmaster_names(self) -> set[str]:
+        return {name for name, node in self.plan.inventory.items() if node.client_interface}
+
     def build_parent_table(self, node: Node, parent: Node, path_limits: Table) -> Table:
         table: Table = {"name": parent.name, "address": parent.address, **path_limits}
-        if port := parent.settings.get_value("network", "port"):
+        if not parent.client_interface and (port := parent.settings.get_value("network", "port")):
             table["port"] = port
+        # A daemon lists its ports after its other parents, so their order cannot rank them.
+        if not self.ethernet_grandmaster_names.isdisjoint(node.parents):
+            table["local_priority"] = DEFAULT_LOCAL_PRIORITY + node.parents.index(parent.name)
         if not node.settings.is_empty:
             table |= node.settings.get_parent_table(node.get_link(parent), parent.name)
         if parent.third_party:

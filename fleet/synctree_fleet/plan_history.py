@@ -85,6 +85,7 @@ def record_former_endpoints(plan: Plan, stored_plan: Plan) -> None:
     endpoints = {
         node.name: (node.address, *stored_plan.get_metrics_endpoint(node))
         for node in stored_plan.list_affected_nodes()
+        if not node.third_party
     } | plan.state.former_endpoints
     planned_endpoints = set(map(plan.get_metrics_endpoint, plan.list_affected_nodes()))
     plan.state.former_endpoints = {
@@ -102,7 +103,11 @@ def record_plan_change(plan: Plan) -> None:
             if node.interface:
                 state.bound_addresses[node.address] = True
                 state.adopted_interfaces.pop(node.address, None)
-    plan.former_names = {node.address: node.name for node in stored_plan.list_affected_nodes()}
+    plan.former_names = {
+        node.address: node.name
+        for node in stored_plan.list_affected_nodes()
+        if not node.third_party
+    }
     record_removed_links(plan, stored_plan)
     record_former_endpoints(plan, stored_plan)
     for name in [*state.edit_times_ms, *state.planned_edits]:

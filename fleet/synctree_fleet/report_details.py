@@ -5,6 +5,7 @@ import math
 import struct
 import zlib
 
+from .addresses import ETHERNET_PREFIX
 from .classes import Table
 from .config_digest import ConfigDigest
 from .report_table import (
@@ -78,7 +79,9 @@ def decode_link_settings(fields: bytes, texts: bytes) -> tuple[int, str, str, Ta
     measurement = {"floor_lowered": int(bool(flags & FLOOR_LOWERED_FLAG))}
     if "floor_window_s" in limits and "cooling_allowance_ns" not in limits:
         measurement["window_s"] = limits["floor_window_s"]
-    parent = zlib.crc32(address), format_address(address), split_text(texts)[0]
+    name = split_text(texts)[0]
+    parent_address = format_address(address) if any(address) else ETHERNET_PREFIX + name
+    parent = zlib.crc32(address), parent_address, name
     return *parent, limits, extract_link_options(options), measurement
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import math
 import time
+from collections.abc import Iterator
 
 from .inventory import Node
 from .node_requests import run_requests
@@ -17,6 +18,7 @@ from .report_table import (
     SECTION_HEADER_SIZE,
     STATE_LAYOUTS,
     CLOCK_STATES,
+    ReportedLink,
     ReportTable,
     compute_address_checksum,
     decode_state,
@@ -24,7 +26,7 @@ from .report_table import (
     pack_address,
 )
 from .scrape_reader import compile_sample_pattern, fetch_metrics, iterate_samples
-from .scrapes import get_endpoint_address
+from .scrapes import get_source_address
 from .snapshot import NodeState, Snapshot, is_unusable
 from .third_party_status import ThirdPartyMonitor
 
@@ -35,6 +37,7 @@ TABLE_TIMEOUT_S = 1.5
 MIN_SCRAPE_INTERVAL_S = 4
 MAX_SCRAPE_AGE_S = 120
 MAX_TEMPLATE_COUNT = 1 << 18
+UNPLANNED_SOURCE = "an address outside the inventory"
 STATE_PATTERN = compile_sample_pattern(
     "synctree_(?:state|info|bound_seconds|alarm|source_info|local_reference_(?:usable|disputed))"
 )
@@ -54,7 +57,9 @@ class ReportMonitor:
         self.server_names = {node.address: node.name for node in servers}
         self.daemon_names = [node.name for node in servers if not node.third_party]
         self.names_by_checksum = {
-            compute_address_checksum(node.address): node.name for node in servers
+            compute_address_checksum(node.address): node.name
+            for node in servers
+            if not node.client_interface
         }
         self.clients = {
             pack_address(node.address): node for node in plan.inventory.values() if node.parents
@@ -96,16 +101,25 @@ class ReportMonitor:
         sections += [(name, section) for (name, _), (_, section) in client_rows.items()]
         return selected, sections
 
-    def get_source_name(self, node: Node, checksum: int) -> str:
-        for name in node.parents:
-            if compute_address_checksum(self.inventory[name].address) == checksum:
-                return name
-        return self.names_by_checksum.get(checksum, "an address outside the inventory")
+    def iterate_source_names(self, node: Node, links: list[ReportedLink]) -> Iterator[str]:
+        """Ethernet ports have no address, and are in the order of the plan."""
+        parents = list(map(self.inventory.__getitem__, node.parents))
+        port_names = (parent.name for parent in parents if parent.client_interface)
+        names = {
+            compute_address_checksum(parent.address): parent.name
+            for parent in parents
+            if not parent.client_interface
+        }
+        for checksum in (link.address_checksum for link in links):
+            if checksum == compute_address_checksum("::"):
+                yield next(port_names, UNPLANNED_SOURCE)
+            else:
+                yield names.get(checksum, self.names_by_checksum.get(checksum, UNPLANNED_SOURCE))
 
     def build_template(self, node: Node, fields: bytes) -> tuple[NodeState, tuple[str, ...]]:
         """Returns the state without its bound, and the names of the node's sources."""
         reported = decode_state(fields)
-        names = tuple(self.get_source_name(node, link.address_checksum) for link in reported.links)
+        names = tuple(self.iterate_source_names(node, reported.links))
         state = NodeState(
             reported.state,
             names[reported.active_index] if reported.active_index < len(names) else None,
@@ -173,7 +187,7 @@ class ReportMonitor:
                     state.is_reference_disputed = bool(value)
                 case "source_info":
                     address = labels["address"]
-                    name = self.server_names.get(get_endpoint_address(address), address)
+                    name = self.server_names.get(get_source_address(labels), address)
                     names[labels["name"]] = name
                     if is_unusable(labels["condition"], is_lasting=False):
                         state.unusable_sources[name] = labels["condition"]

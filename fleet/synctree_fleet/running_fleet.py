@@ -5,20 +5,19 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from .addresses import ETHERNET_PREFIX
 from .classes import Table
 from .config_digest import ConfigDigest
 from .declarations import PATH_LIMIT_KEYS, Declarations, list_withdrawn_keys
 from .inventory import Node
 from .limit_edits import NODE_LIMIT_KEYS, list_withdrawn_path_keys
 from .prometheus_api import Labels
-from .scrapes import get_endpoint_address
+from .scrapes import get_source_address
 
 # A link that had one of these at the last scrape can be what locks its node now.
 MEASURING_CONDITIONS = ("usable", "bound_over_budget", "checking_frequency")
 # With these, a link's round trips can be of any age.
 SILENT_CONDITIONS = ("no_response", "denied")
-# The key in `RunningNode.links` of a G.8275.1 client port, which no plan has.
-ETHERNET_LINK_ADDRESS = "::"
 
 # The first of these must precede the second, which names a link only by the parent's name.
 DECLARATION_METRICS = {
@@ -188,11 +187,9 @@ def parse_node(address: str, time_s: float, samples: Iterable[Sample]) -> Runnin
     for key, labels, value in samples:
         if key == "links":
             link = links[labels["name"]] = RunningLink(labels["name"], labels["condition"])
-            if (endpoint := labels["address"]).startswith("ethernet:"):
-                node.links[ETHERNET_LINK_ADDRESS] = link
-            else:
+            node.links[get_source_address(labels)] = link
+            if not (endpoint := labels["address"]).startswith(ETHERNET_PREFIX):
                 link.options = extract_link_options({"port": int(endpoint.rpartition(":")[2])})
-                node.links[get_endpoint_address(endpoint)] = link
         elif key in ("role", "authentication", "digest", "node_limits"):
             add_node_sample(node, key, labels)
         elif key == "path_limits":

@@ -8,7 +8,7 @@ import itertools
 import statistics
 from collections.abc import Iterator
 
-from .addresses import parse_address
+from .addresses import ETHERNET_PREFIX, parse_address
 from .inventory import Inventory, Node
 from .prometheus_api import Labels, PrometheusClient, Vector
 from .prometheus_config import SCRAPE_INTERVAL_S
@@ -38,6 +38,13 @@ def format_node_matcher(names: list[str]) -> str:
         return 'node!=""'
     # Prometheus looks up an alternation of literals in its index.
     return "node=~`" + "|".join(names).replace(".", r"\.") + "`"
+
+
+def get_source_address(labels: Labels) -> str:
+    """Returns what `Node.address` is for the parent in the labels of `synctree_source_info`."""
+    if (endpoint := labels.get("address", "")).startswith(ETHERNET_PREFIX):
+        return ETHERNET_PREFIX + labels["name"]
+    return get_endpoint_address(endpoint)
 
 
 def get_endpoint_address(endpoint: str) -> str:

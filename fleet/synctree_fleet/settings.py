@@ -20,6 +20,11 @@ DERIVED_KEYS = {
     "parent.name": "the column parents",
     "parent.address": "the column parents",
     "parent.port": "the parent's network.port",
+    "parent.ingress_latency_ns": "the parent's third_party.ethernet_port",
+    "parent.egress_latency_ns": "the parent's third_party.ethernet_port",
+    "third_party.ethernet_port.interface": "the columns parent_interface and client_interface",
+    "third_party.ethernet_port.role": "the column role",
+    "third_party.ethernet_port.authentication": "third_party.authentication",
     "authentication.spp": "sa.cfg, whose association 0 is used",
     "authentication.active_key_id": "plan --active-key-id",
 } | {
@@ -40,6 +45,7 @@ KEY_TYPES: dict[str, tuple[type, ...]] = {
     **dict.fromkeys(("domain", "network.port", "metrics.port", "server.max_clients"), (int,)),
     "third_party.authentication": (bool, dict),
     "third_party.probe": (bool,),
+    "third_party.ethernet_port": (dict,),
     **dict.fromkeys(("network.interface", "network.timestamping"), (str,)),
     **dict.fromkeys(("server.allowed_networks", "server.relay_networks"), (list,)),
     **dict.fromkeys(
@@ -56,7 +62,7 @@ TYPE_NAMES = {dict: "a table", int: "an integer", float: "a number", str: "a str
 TYPE_NAMES |= {list: "an array", bool: "true or false"}
 THIRD_PARTY_KEYS = (
     *("authentication", "timescale", "holdover_budget_ns"),
-    *("phase_budget_ns", "probe"),
+    *("phase_budget_ns", "probe", "ethernet_port"),
 )
 
 
@@ -74,7 +80,9 @@ def check_value(value: object, path: str, location: str) -> None:
     if path in DERIVED_KEYS:
         raise ValueError(f"{location} cannot be set; it follows from {DERIVED_KEYS[path]}")
     if (path, value) == ("ethernet_port[].role", "client"):
-        raise ValueError(f'{location} cannot be "client"; each parent must be in the inventory')
+        raise ValueError(
+            f'{location} cannot be "client"; it follows from the column client_interface'
+        )
     if path in KEY_TYPES and type(value) not in KEY_TYPES[path]:
         raise ValueError(f"{location} must be {TYPE_NAMES[KEY_TYPES[path][-1]]}, got {value!r}")
     if path.startswith("third_party.") and path.split(".")[1] not in THIRD_PARTY_KEYS:

@@ -13,7 +13,7 @@ from .scrapes import (
     SCRAPE_TIME_QUERY,
     fetch_max_age_s,
     format_node_matcher,
-    get_endpoint_address,
+    get_source_address,
     select_planned_series,
 )
 
@@ -133,7 +133,7 @@ class SnapshotReader:
         self.unanswered_names: list[str] = []
 
     def get_source_name(self, labels: Labels) -> str:
-        address = get_endpoint_address(labels.get("address", ""))
+        address = get_source_address(labels)
         return self.names_by_address.get(address, labels.get("address", labels["name"]))
 
     def add_info_series(self, name: str, labels: Labels, sample_time_s: float) -> None:

@@ -176,7 +176,7 @@ class FleetStatus:
             node = self.snapshot[name]
             conditions = dict.fromkeys(node.missing_parents or (), "not_configured")
             conditions |= node.unusable_sources
-            branch["address"] = self.inventory[name].address
+            branch["address"] = self.inventory[name].get_listed_address()
             branch["sources"] = [
                 {"name": parent, "problem": conditions.get(parent)}
                 for parent in self.inventory[name].parents

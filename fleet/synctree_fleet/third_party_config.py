@@ -30,6 +30,8 @@ def build_grandmaster_keys(classes: Classes, grandmaster: Node) -> Table:
         key: settings[key] for key in ("timescale", "holdover_budget_ns") if key in settings
     }
     table: Table = {"third_party": declared}
+    if interface := grandmaster.client_interface:
+        table |= {"interface": interface} | settings.get("ethernet_port", {})
     if classes.document["authentication"]:
         table["authentication"] = settings["authentication"]
     return table
@@ -54,6 +56,7 @@ def add_ethernet_ports(config: Table, radios: list[Node]) -> None:
     for radio in radios:
         if not any(port.get("interface") == radio.parent_interface for port in ports):
             ports.append({"interface": radio.parent_interface, "role": "server"})
+            ports[-1] |= radio.settings.third_party.get("ethernet_port", {})
             if keys := get_keys(radio):
                 ports[-1]["authentication"] = keys
     config["ethernet_port"] = ports

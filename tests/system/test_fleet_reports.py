@@ -25,7 +25,7 @@ import mock_reports  # noqa: E402
 from mock_servers import LINE_PATTERN, MockFleet  # noqa: E402
 from synctree_fleet import report_details, report_reader, report_table  # noqa: E402
 from synctree_fleet.plan import load_plan  # noqa: E402
-from synctree_fleet.running_fleet import ETHERNET_LINK_ADDRESS, parse_node  # noqa: E402
+from synctree_fleet.running_fleet import parse_node  # noqa: E402
 from synctree_fleet.scrape_reader import ScrapeReader, parse_samples  # noqa: E402
 
 PARENTS = {"gm": "", "first": "gm", "second": "gm", "dual": "first second", "single": "first"}
@@ -195,4 +195,4 @@ def test_ethernet_client_port_is_read_as_a_link_outside_the_plan(fleet):
     text = fleet.fetch_metrics("single")
     endpoint = f"{fleet.plan.inventory['first'].address}:{EVENT_PORT}"
     node = parse_node("", 0, parse_samples(text.replace(endpoint, "ethernet:eth1")))
-    assert node and list(node.links) == [ETHERNET_LINK_ADDRESS]
+    assert node and list(node.links) == ["ethernet:first"]

@@ -64,7 +64,7 @@ def test_later_plan_follows_the_rows_of_third_parties(tmp_path):
         ("x,radio,192.0.2.9,gm,,fibre,Acme", "third_party must be yes or no"),
         ("x,radio,192.0.2.9,core,,fibre,yes", "names another third party"),
         ("x,radio,192.0.2.9,site,,fibre,yes", "names a radio"),
-        ("x,radio,02:00:00:00:00:01,hub,,fibre,yes", "requires a radio with parent_interface"),
+        ("x,radio,02:00:00:00:00:01,hub,,fibre,yes", "requires parent_interface"),
         ("x,radio,192.0.2.9,hub,,fibre,yes,eth1", "must be a MAC address"),
         ("x,radio,01:00:00:00:00:01,hub,,fibre,yes,eth1", "must be a unicast address"),
         ("x,radio,02000000000a,hub,,fibre,yes,eth1", "duplicates line 6"),
@@ -106,3 +106,39 @@ def test_grandmaster_that_becomes_a_third_party_is_surveyed_again(network):
     assert "No longer declared" in fleet.run_plan(INVENTORY, SETTINGS)
     assert fleet.read_limits("hub") == [(None, 60), (499_920, None)]
     assert not (network.directory / "plan/configs/core.toml").exists()
+
+
+ETHERNET_INVENTORY = INVENTORY.replace(
+    "parent_interface", "parent_interface,client_interface"
+).replace("192.0.2.1,,gnss,,yes", "02:00:00:00:00:01,,gnss,,yes,,core0")
+
+
+def test_ethernet_grandmaster_gives_its_clients_a_port_in_the_planned_order(tmp_path):
+    settings = SETTINGS + "[settings.node.core]\nthird_party.ethernet_port.domain = 25"
+    run_plan(tmp_path, ETHERNET_INVENTORY, settings)
+    run_command(SYNCTREECTL, "check-config", tmp_path / "plan/configs/hub.toml")
+    hub = read_config(tmp_path, "hub")
+    (port,), (parent,) = hub["ethernet_port"], hub["parent"]
+    assert [port[key] for key in ("name", "interface", "role", "domain")] == [
+        "core",
+        "core0",
+        "client",
+        25,
+    ]
+    assert port["local_priority"] < parent["local_priority"] and port["floor_window_s"] == 60
+    run_plan(tmp_path, ETHERNET_INVENTORY.replace("00:01,", "00:02,"), settings)
+    assert read_config(tmp_path, "hub") == hub
+    run_plan(tmp_path, ETHERNET_INVENTORY, settings + "\nreference.max_error_ns = 500")
+    assert "limits_edit_time_ms" in read_config(tmp_path, "hub")
+    rows = [line for line in ETHERNET_INVENTORY.splitlines() if not line.startswith("core")]
+    run_plan(tmp_path, "\n".join(rows).replace("core gm", "gm"), SETTINGS, 1)
+    assert "ethernet_port" not in read_config(tmp_path, "hub")
+
+
+def test_two_grandmasters_on_one_port_are_refused(tmp_path):
+    inventory = ETHERNET_INVENTORY.replace(
+        "192.0.2.2,,gnss,", "02:00:00:00:00:02,,gnss,,yes,,core0"
+    )
+    assert (
+        "two parents have the client_interface" in run_plan(tmp_path, inventory, SETTINGS, 2).stderr
+    )
