@@ -302,9 +302,8 @@ class RowParser:
         if neighbors:
             node.neighbors = neighbors.split()
         if node.client_interface:
-            node.address, node.management_address = ETHERNET_PREFIX + name, parse_mac_address(
-                address
-            )
+            node.address = ETHERNET_PREFIX + name
+            node.management_address = parse_mac_address(address)
             return node
         if node.parent_interface:
             node.address = parse_mac_address(address)

@@ -35,7 +35,8 @@ ServerWorker::ServerWorker(const RuntimeConfig& runtime_config, const NodeConfig
       transport_(runtime_config, node_config.role, worker_index, oscillator_, buffers_, *this,
                  fast_path),
       port_(node_config.port, transport_, random_seed),
-      server_(node_config.server, port_, random_seed) {}
+      server_(node_config.server, port_, random_seed),
+      parent_addresses_(node_config.server.steered_addresses) {}
 
 void ServerWorker::start_thread(std::function<bool()> is_oscillator_continuous) {
   is_oscillator_continuous_ = std::move(is_oscillator_continuous);
@@ -71,6 +72,7 @@ void ServerWorker::reconfigure(const NodeConfig& node_config) {
   const auto lock = lock_state();
   port_.reconfigure(node_config.port);
   server_.reconfigure(node_config.server);
+  parent_addresses_ = node_config.server.steered_addresses;
 }
 
 void ServerWorker::replace_interface(const std::string& name, std::uint32_t index) {
@@ -145,7 +147,7 @@ void ServerWorker::forward_packets(const std::function<void(const IncomingPacket
   lock.unlock();
   for (auto& [packet, payload] : packets) {
     packet.payload = payload;
-    handler(packet);
+    if (!parent_addresses_.contains(packet.source.address)) handler(packet);
   }
 }
 

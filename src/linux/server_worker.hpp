@@ -95,6 +95,8 @@ class ServerWorker final : private TransportHandler {
   MessagePort port_;
   Server server_;
 
+  /// No forwarded packet may reach a source, because its timestamp can precede a clock jump.
+  std::set<IpAddress> parent_addresses_;
   std::mutex queue_mutex_;
   std::vector<QueuedPacket> monitor_packets_;
 

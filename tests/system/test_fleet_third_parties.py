@@ -4,6 +4,7 @@ import pytest
 
 from fleet_commands import HEADER, read_config, read_plan, run_plan
 from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
+from manual import find_example
 from recorded_fleet import RecordedFleet
 
 INVENTORY = f"""{HEADER},third_party,parent_interface
@@ -133,6 +134,13 @@ def test_ethernet_grandmaster_gives_its_clients_a_port_in_the_planned_order(tmp_
     rows = [line for line in ETHERNET_INVENTORY.splitlines() if not line.startswith("core")]
     run_plan(tmp_path, "\n".join(rows).replace("core gm", "gm"), SETTINGS, 1)
     assert "ethernet_port" not in read_config(tmp_path, "hub")
+
+
+def test_inventory_of_the_manual_is_planned(tmp_path):
+    run_plan(tmp_path, find_example("third-parties.md", "csv"), SETTINGS, expected_status=1)
+    assert {item["kind"] for item in read_plan(tmp_path)["findings"]} == {"single_point_of_failure"}
+    for name in ("hub", "site"):
+        run_command(SYNCTREECTL, "check-config", tmp_path / f"plan/configs/{name}.toml")
 
 
 def test_two_grandmasters_on_one_port_are_refused(tmp_path):
