@@ -336,7 +336,11 @@ class StepSelector:
         except KeyConflict as error:
             return Step([str(error)])
         step.deferrals += [deferral] if deferral else []
-        config = self.builder.build_config(node, [], step.extra_clients)
+        # Of the parents, only an Ethernet client port affects `needs_restart`.
+        has_client_port = any(self.view.inventory[parent].third_party for parent in node.parents)
+        config = self.builder.build_config(
+            node, None if has_client_port else [], step.extra_clients
+        )
         set_authentication(self.ring, config, keys, planned_keys)
         self.keep_surveyed_interface(node, config, step)
         is_restart = not running or self.needs_restart(node, running, config, keys)

@@ -75,7 +75,9 @@ def test_chain_is_applied_and_monitored(network):
     lines = run_fleet("commission").stdout.splitlines()
     assert "of 3 surveyed links." in "".join(lines)
     assert all("no complete survey" in line for line in lines if line.startswith("Not comm"))
-    assert run_fleet("apply", "--command", command).returncode == 0
+    # An edit needs only a reload. A restart would fail, because COMMAND stops no daemon.
+    run_plan(directory, INVENTORY, CLASSES.replace("1e7", "2e7"), expected_status=None)
+    assert "Applied 2 configurations; 0 pending." in run_fleet("apply", "--command", command).stdout
     site.run_ip("link set peer0 down")
     wait_until(
         lambda: "critical: core does not answer" in run_fleet("status").stdout, "an incident"
