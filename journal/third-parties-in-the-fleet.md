@@ -62,4 +62,5 @@ Of the 31 s, the daemons' lock and the first 64 exchanges take about 15, and the
 yanglint 2.1.30 (`-t get`) accepted `synctreectl performance --json` against revision 2023-08-14 of `ieee1588-ptp-tt`, before and after a lock and on a grandmaster, and rejected a misspelt leaf.
 The tests of the probes, the ports, the migration and `pmc` also passed with linuxptp 4.4, signed probes included.
 
-A first version gave a G.8275.1 grandmaster a premise that the loader of `commissioning.json` took for damage. Only the live chain of `test_fleet_vendor_chain.py` showed it.
+A first version gave a G.8275.1 grandmaster a premise that the loader of `commissioning.json` took for damage. Only the live chain of `test_fleet_vendor_chain.py` showed it, and that `apply` restarted such a node for every edit.
+A longer variant of that test commissioned both links to ptp4l grandmasters and installed them with reloads, in 121 s.

@@ -32,8 +32,9 @@ printf '[paths]\\nclock_page = "page"\\ncontrol_socket = "socket"\\n' |
 cat $SYNCTREE_CONFIG - >synctreed.toml &&
 if [ $SYNCTREE_ACTION = reload ]; then {ctl} -c synctreed.toml reload; else
 echo $SYNCTREE_NODE >../starts; fi"""
-STARTER = """while read -r name <starts; do
-setpriv --pdeathsig KILL {daemon} --config $name/synctreed.toml & done"""
+# The FIFO stays open, because closing it discards a concurrent writer's line.
+STARTER = """while read -r name; do
+setpriv --pdeathsig KILL {daemon} --config $name/synctreed.toml & done <>starts"""
 
 
 def test_chain_is_applied_and_monitored(network):
@@ -52,7 +53,8 @@ def test_chain_is_applied_and_monitored(network):
     config = {"job_name": "synctree", "file_sd_configs": [{"files": ["targets.json"]}]}
     config_path = directory / "plan/prometheus/prometheus.yml"
     config_path.write_text(json.dumps({"scrape_configs": [config | {"scrape_interval": "1s"}]}))
-    network.start_process(*site.prefix, "prometheus", f"--config.file={config_path}", cwd=directory)
+    options = (f"--config.file={config_path}", f"--storage.tsdb.path={directory / 'tsdb'}")
+    network.start_process(*site.prefix, "prometheus", *options)
 
     def run_fleet(name, *options):
         arguments = [*site.prefix, SYNCTREE_FLEET, name, "plan", *options]
