@@ -28,6 +28,7 @@ A temporary trace gave each decision's estimate, each source's estimate and thei
 
 nation with 10,800 radios, whose third region boots at 35 s, and in which hundreds of relays then pause for 3 or 7 s, gives 157 ns.
 The 191 ns before the live power cut was not reproduced; it began while hosts stalled.
+A cold start of carrier at `radio_scale = 0.02`, on one seed, locks in 7.9 s and transmits after 25.9 s. Its worst error from 60 to 120 s is 98 ns.
 
 | Rejected | Why |
 |---|---|

@@ -65,5 +65,7 @@ All three are met by listing the relay as a parent. A node takes 16, and its sta
 |---|---|
 | `sweep --lifecycle dated --count 300 --seed 553001` | No failure |
 | `sweep --lifecycle undated --count 700 --seed 553002` | Five false bounds, all undetectable, and one more late lock. All six fail without the samples too |
+| `--lifecycle dated` and `none`, 700 each, seed 553002 | No failure |
+| `--broken-limits --count 120 --seed 553004` | The same counts with and without the samples |
 | An 8-deep ladder (`run`, on a busy machine) with authentication: lock; transmission | 7.4 s; 25.7 s |
 | With `steer_phc` on the igb profile | 13.6 and 14.0 s; over 52 s and 48.5 s. Before: 14.2 s; 51.7 s |
