@@ -12,7 +12,7 @@ namespace {
 /// Ticks round this up to about a quarter of a second, so a commitment outlasts three lost ones.
 constexpr Duration kSendInterval = 200ms;
 /// A link that is this much wider than at its best is in a queue. See journal/relative-bound.md.
-constexpr double kQueuedRadiusRatio = 1.3;
+constexpr double kQueuedRadiusRatio = 1.2;
 /// For each message. It makes a wider link the normal one within about a minute.
 constexpr double kLowestRadiusGrowthRatio = 1.001;
 
