@@ -38,6 +38,14 @@ A cold start of carrier at `radio_scale = 0.02`, on one seed, locks in 7.9 s and
 | Restarting from every source | A relay stepped to 179 ns, on a source with a deviation of 17 µs |
 | A later first lock | It needs the parent's deviation on the wire, or costs every start seconds |
 
+## Open: 269 ns live
+
+A second void run of 300,000 (`run`, seed 7302, with these changes) gave 269 ns at a first lock, 4.4 s after the power returned; the limit is 200 ns. Relays reached 180 ns.
+Six more seeds of the scenario above, with about 9,000 radios each, give 126 to 158 ns, so it is not reproduced. That run also lost 1 to 2% of its packets and delayed some links by 0.5 s.
+
+Untried: serve the estimate's deviation, and let a radio's first lock wait up to 3 s while the sum of its own and its parent's exceeds about 40 ns.
+A young radio is muted by its frequency bound anyway, so that costs no transmission.
+
 ## Tests that held for one packet timing
 
 | Test | Finding | Now |
