@@ -145,3 +145,12 @@ The lab took 213 cores for 12.2 million packets a second: 67 for servers, 121 fo
 | After the power returned | Up to 30,465 incidents, and 3,800 alerts for single radios that had already locked, from a snapshot 9 s old |
 
 The worst gaps are now the tail of first locks, the alerts of a regional power cut, and a lab that needs every one of 84 machines to behave.
+
+### What a valid run still needs
+
+Neither remedy is built.
+
+- **Six hosts were void for the packets of four senders.** Hosts 8, 10, 26 and 47 repeated 17,700 to 38,700 datagrams, and most of their receivers none. Hosts 8 and 26 lost only 4 to 5% to steal, and their own
+  sampling was never 40 ms late. So the likely cause is a queue of up to 600 ms on the path, which the three requests for each gap then lengthen. A host sends about 10 MB/s, much of it the padding of event messages.
+  The gateway should compress its datagrams, and repeat nothing while a path's latency is over the retention time.
+- **Two hosts were void for the cold start's first 4.7 s,** in which a radio host ran for 1.8 s and waited for 2.8 s. They had about 3,800 radios each. A quarter fewer radios on each host should leave room for that peak.
