@@ -54,7 +54,15 @@ One relay with a ptp4l on each port, 36 s, on a host with a load average of 70 t
 - A Sync followed the node's unicast request in the same poll, and found the slot taken. It now waits for 700 µs after such a request. This can only have caused the gain on bnxt with 8 ports, which has no backlog.
 - One frame for each wake-up was too slow on the busy host, so a Sync left after its successor was due. A frame now waits for at most 16 ms. This gave the gain on ice, whose slots never run out. It probably costs igb the two points, because a released backlog gets one timestamp.
 
-A unicast request does not wait for a Sync's slot. One pacer for both transports would repair that.
+A unicast request did not wait for a Sync's slot, so both transports now share `TransmitPacer`. A frame holds a slot in it, follows the requests to parents and precedes replies.
+The frame sockets get no report of a refusal, so a frame still assumes one slot. Unicast packets wait only once a refusal has shown a shortage, which keeps the pacer's copies off a NIC such as mlx5.
+One radio with 48 ports, 30 s, old and new side by side on a host with a load average of 140, one run each:
+
+| NIC profile | Its own requests without a timestamp: two pacers; one | Sync messages without one |
+|---|---|---|
+| bnxt | 64 of 475; 3 of 477 | 198; 152 |
+| igb | 3 of 478; 3 of 479 | 52; 14 |
+| ice | None | None |
 
 ## Keys for each network
 
