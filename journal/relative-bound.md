@@ -52,7 +52,51 @@ A reader needs a descriptor for that. `synctree_open` keeps none, and a program 
 
 ## Figures
 
-All are `simulate`. FIGURES
+All are `simulate`, in ns, with no violation. "Small" has 20 relays in two levels with bursts, and 64 radios in 60 pairs of one relay. "Slim" is four relays of each of carrier's eight levels, with 30 pairs.
+
+| Pairs of one relay | Network | p99 | Maximum | Packets |
+|---|---|---|---|---|
+| The first version | carrier, 200 pairs, one seed | 518 | 749 | |
+| The same | Small, three seeds | 529 to 553 | 644 to 729 | 1 |
+| Standbys at the base rate while the active link is 30% wider than at its best | Small | 497 to 505 | 596 to 613 | 1.06 |
+| And committed rates of the set and 46 ppb, in place of the set and 100 ppb | carrier, 200 pairs, three seeds | 484 to 485 | 590, 609, 655 | |
+| The same | Small, two shorter seeds | 494, 501 | 574, 615 | 1.06 |
+| 8 messages a second | The same | 490, 498 | 612, 631 | 1.13 |
+| **Standbys from 20%** | The same | 480, 487 | 563, 609 | 1.11 |
+| Standbys from 12% | The same | 466, 475 | 522, 637 | 1.19 |
+
+With the chosen values, scenarios/neighbors/one-relay.toml (100 pairs for 180 s) gives a p99 of 468 to 478 and a maximum of 548 to 589 on seeds 111 to 120. The maximum rises with the pairs and the time.
+
+- **What stops 450.** Two access links declare 334 ns. The rest is the wait for an unqueued packet, 35 ns of ageing between two messages, and the radios' true difference.
+- **The maximum is a burst.** A one-way burst at a relay takes one side from each radio, and so both sides from their difference. Each then grows by about 20 ns a second, for up to 15 s.
+  A standby at 1.5 Hz has an unqueued packet every 4 s, so it helps only at a higher rate. The remaining peaks do not follow the threshold, which suggests bursts at all three parents; they were not traced.
+- **A wrong guess:** that the rate of the messages matters. Twice as many gain 4 ns.
+- **A brief slew committed to 100 ppm.** One seed of slim had a bound of 26 µs for a second: a muted radio in holdover asked to remove some 250 ns at the maximum rate.
+  A commitment now spreads such a slew over 1 s, or over 0.11 s if a lock waits for it.
+
+### Without grandmasters
+
+| Slim, 15 minutes, seeds 301 to 310 | Range over the seeds |
+|---|---|
+| Maximum relative bound | 1,041 to 2,687 (seed 307 after the fix above) |
+| Maximum true difference | 149 to 1,952 |
+| Maximum absolute bound | 36,200 to 37,400 |
+
+On carrier (scenarios/neighbors/no-grandmasters.toml, 200 pairs, seeds 201 to 203), the p99 is 1,579 to 2,269. The maxima are 2,598, 2,881 and 3,055, with true differences of 1,539, 1,691 and 1,816.
+So one seed in three misses 3 µs. These runs and slim's other nine preceded the spreading of slews, and had the threshold of 30%.
+
+The bound is about 1 µs wider than the true difference, and that difference is what misses the goal of 1.5 µs. When the grandmasters stop, the leases of all parents end within about 0.1 s of each other,
+and some nodes change to a standby whose lease lasts a few milliseconds longer. They stay there, because no source is usable, and frozen labels can forbid the return.
+Two radios of one subtree then follow the oscillators of two first-level relays. The remedy is in parent choice: one island for all relays that reach each other, or no change to a parent whose lease is ending too.
+
+### Safety
+
+Over 2,300 schedules of the sweep, half of them with `neighbor_pairs`, have no violation of `relative_bound`. Each of the 28 mutants of its terms fails a test.
+Lifecycle schedules have one radio, and so no pair.
+
+### Cost
+
+A reading of `synctree_read_neighbors` takes 1.8 µs for one neighbour and 6.1 µs for 32 (`run`, through ctypes, on a loaded host). Three `pread` calls are most of the first.
 
 ## The checker
 
