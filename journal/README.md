@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [The bound of a deep chain](chain-bound.md)
 - [Premises in place of revocation events](premises.md)
 - [The last six wrong times](last-wrong-times.md)
+- [Comparing the rebuilt core with 0.7.0](release-comparison.md)
 - [Checks after premises and link-only sessions](checks-after-premises.md)
 - [A declared timescale and the leap table, in place of stored UTC offsets](declared-timescales.md)
 - [SyncE as evidence about the past](synce.md)
