@@ -91,7 +91,7 @@ Two radios of one subtree then follow the oscillators of two first-level relays.
 
 ### Safety
 
-Over 2,300 schedules of the sweep, half of them with `neighbor_pairs`, have no violation of `relative_bound`. Each of the 28 mutants of its terms fails a test.
+3,500 schedules of the sweep, half of them with `neighbor_pairs` (which needs two radios below a common relay), have no violation of `relative_bound`. Each of the 28 mutants of its terms fails a test.
 Lifecycle schedules have one radio, and so no pair.
 
 ### Cost
