@@ -101,3 +101,16 @@ A G.8275.1 client port ignores the requested rate, by its code. No test has queu
 The lab first left a relay's raised rate out of `max_relay_rate_share` whenever any node had a need, which in a large network is always.
 It now needs one of that relay or of a node that followed it. `own-step-lowers-floor` misses `relock` at most once on eleven seeds, so its ceiling is 1 again.
 `bound-near-budget` needed another seed because it fails on 1 of 10 seeds, against 10 of 10 at fixed rates.
+
+## A faster return
+
+A radio that has used up its 250 ns is muted until it has slewed back. That took the tracking slew, 10 to 16 ppb, so a mean excess of 7 ppb muted it for 40% of the time.
+The return now takes 38 ppb. Seeds 773001 to 773010:
+
+| `transmit_ratio`, mean and worst | cold-front | With real slack | Worst frequency error |
+|---|---|---|---|
+| Before | 0.945; 0.820 | 0.853; 0.701 | 25 ppb, on five seeds |
+| The return at 38 ppb | 0.976; 0.920 | 0.938; 0.860 | 47 ppb |
+
+The excess is inherent. A set of width w, under a drift d and a limit D, leaves rates up to sqrt(2 w (D + d)) behind the true one: 101 ppb for 2,100 ns, 0.83 and 1.6 ppb/s.
+A faster return would break the carrier's 50 ppb while locked.

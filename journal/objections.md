@@ -60,3 +60,25 @@ Schedule 1612 now fails on 3 of 100 seeds, which were not traced. In `known-fail
 - The relay keeps the times before its last nine edits, not only the last.
 - A client drops all of its objections at any revocation, not only the one to the revoked parent.
 - One relay with a false limit on its link to a ring neighbour still takes both neighbours off the air at a cold start. They cannot tell it from a false limit on their uplinks.
+
+## A deadlock of three grandmasters
+
+With one wrong grandmaster of three, a starting relay heard the wrong one and a correct, locked relay, and objected. The correct relay covered both times, so its vote supported both.
+A third relay, which heard the wrong and the third grandmaster, then had two majorities and never locked. Its lock would have ended the objection.
+
+| Change, each on top of the previous | Seeds of 16 with an outage | Its length |
+|---|---|---|
+| None | 10 | The whole run |
+| A tie goes to the time that most grandmasters' sources follow | 10 | 16 s, the wait for a majority within the budget |
+| That followed time also counts as a vote within the budget | 10 | Until the third relay has locked: under 7 s |
+
+Not built:
+
+- **No objection between different grandmasters.** With two grandmasters, the relay below the wrong one would stay locked while a neighbor knows of the contradiction.
+  Until a third votes, the two cases have the same packets, so the remaining outage stays.
+- **Voting with the followed time throughout.** One relay with a false edit, which covers its earlier time, would then deny a starting client its majority.
+
+## Disputes in series
+
+In `known-failures/disputes-in-series`, the second dispute is not a reaction to the relay's adoption, as first thought. The child's own link to the stepped relay empties only 30 s after the step
+of 39 ppb, when a burst ends, and that starts a horizon. Restarting each client's link when its parent's dispute ends would remove it, and cost all of them their rate after every dispute. Not built.

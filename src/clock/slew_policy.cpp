@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "clock/transmit_centering.hpp"
 #include "core/transmit_limits.hpp"
 
 namespace synctree {
@@ -40,6 +41,8 @@ constexpr double kTransmitMarginPpb = 8;
 // reached the maximum offset, the clock returns most of the way, so that the radio does not flap.
 constexpr double kMaxCenteringOffsetNs = 250;
 constexpr double kMaxStartOffsetNs = 100;
+/// That slew moves the time, and must leave room for the next loss of packets.
+constexpr double kMaxRateCenteringBoundNs = kCenteredBoundNs - 60;
 /// Covers the growth of the bound until the next update. A wider margin reaches the offset sooner.
 constexpr double kCenteringMarginPpb = 1;
 
@@ -107,7 +110,7 @@ double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns) {
                            (offset_ns > 0 ? -error_ppb.low : error_ppb.high));
 }
 
-double compute_centering_slew_ppb(const ClockRecord& record, double offset_ns,
+double compute_centering_slew_ppb(const ClockRecord& record, double offset_ns, double bound_ns,
                                   bool is_transmitting) {
   const Interval error_ppb =
       record.slow_rate_ppb.shift(-record.rate_ppb).widen(record.max_wander_ppb);
@@ -116,10 +119,17 @@ double compute_centering_slew_ppb(const ClockRecord& record, double offset_ns,
   const double max_slew_ppb =
       std::min(std::abs(error_ppb.get_midpoint()), compute_max_centering_ppb(record));
   const double direction = std::copysign(1.0, error_ppb.get_midpoint());
-  if (excess_ppb <= 0 || excess_ppb > max_slew_ppb + kCenteringMarginPpb / 2 ||
-      -direction * offset_ns > (is_transmitting ? kMaxCenteringOffsetNs : kMaxStartOffsetNs))
+  if (excess_ppb <= -kTransmitMarginPpb || excess_ppb > max_slew_ppb + kCenteringMarginPpb / 2)
     return 0;
-  return direction * std::min(excess_ppb, max_slew_ppb);
+  const double lead_ns = -direction * offset_ns;
+  const double return_ppb = std::clamp(lead_ns / kCenteringDurationS, 0.0, kMaxTrackingSlewPpb);
+  if (excess_ppb <= 0)
+    return lead_ns > kMaxStartOffsetNs / 2 ? -direction * std::min(return_ppb, -excess_ppb) : 0;
+  if (bound_ns <= kMaxRateCenteringBoundNs &&
+      lead_ns <= (is_transmitting ? kMaxCenteringOffsetNs : kMaxStartOffsetNs))
+    return direction * std::min(excess_ppb, max_slew_ppb);
+  // The radio is muted until the clock has returned, so that takes the highest tracking rate.
+  return -direction * return_ppb;
 }
 
 double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns) {

@@ -7,6 +7,8 @@ namespace synctree {
 
 /// One record slews for at most this long, which limits the drift that its rate must allow for.
 inline constexpr double kMaxSlewDurationS = 16;
+/// Outlasts the next update, and soon ends by itself under a stopped daemon.
+inline constexpr double kCenteringDurationS = 1;
 
 /// Returns the rates against the oscillator that change the time error by less than 100 ppm for
 /// that long. `slow_rate_ppb` contains the true slow rate. `offset_ns` is the target minus the
@@ -24,10 +26,11 @@ inline constexpr double kMaxSlewDurationS = 16;
 /// Returns the fastest slew, in the direction of `offset_ns`, that lets a radio keep transmitting.
 [[nodiscard]] double compute_slew_headroom_ppb(const ClockRecord& record, double offset_ns);
 
-/// Returns the slew toward the middle of the rates without which a radio would not transmit, or 0.
-/// The clock must move by `offset_ns` to reach its estimate.
+/// Returns the slew toward the middle of the rates without which a radio would not transmit, or
+/// the slew back that makes room for it, or 0. The clock must move by `offset_ns` to reach its
+/// estimate.
 [[nodiscard]] double compute_centering_slew_ppb(const ClockRecord& record, double offset_ns,
-                                                bool is_transmitting);
+                                                double bound_ns, bool is_transmitting);
 
 /// Returns the magnitude of the slew that removes `offset_ns` without disturbing a radio's carrier.
 [[nodiscard]] double compute_tracking_slew_ppb(double offset_ns, double phase_budget_ns);

@@ -6,15 +6,38 @@
 namespace synctree {
 namespace {
 
-bool has_majority(std::span<const Vote> votes, double time_ns) {
-  constexpr double kRoundingMargin = 1e-9;
-  double lead = 0;
+/// Returns the hull of the times with a majority. Votes with an equal, nonzero `group` share one.
+template <typename Group>
+std::optional<Interval> find_majority_by(std::span<const Vote> votes, Interval Vote::*time_ns,
+                                         Group Vote::*group) {
+  const auto has_majority = [&](double point_ns) {
+    constexpr double kRoundingMargin = 1e-9;
+    double lead = 0;
+    for (const Vote& vote : votes) {
+      const auto share_count = vote.*group == 0 ? 1 : std::ranges::count(votes, vote.*group, group);
+      const bool is_support = !vote.is_void && (vote.*time_ns).contains(point_ns);
+      lead += (is_support ? 1.0 : -1.0) / static_cast<double>(share_count);
+    }
+    return lead > kRoundingMargin;
+  };
+  std::optional<Interval> majority;
   for (const Vote& vote : votes) {
-    const auto share_count =
-        vote.branch == 0 ? 1 : std::ranges::count(votes, vote.branch, &Vote::branch);
-    lead += (vote.supports({time_ns, time_ns}) ? 1.0 : -1.0) / static_cast<double>(share_count);
+    for (const double end_ns : {(vote.*time_ns).low, (vote.*time_ns).high}) {
+      const Interval point{end_ns, end_ns};
+      if (has_majority(end_ns)) majority = point.compute_hull(majority.value_or(point));
+    }
   }
-  return lead > kRoundingMargin;
+  return majority;
+}
+
+/// Returns whether two disjoint votes are both part of `majority_ns`.
+bool is_tied(std::span<const Vote> votes, Interval majority_ns) {
+  std::optional<Interval> common_ns = majority_ns;
+  for (const Vote& vote : votes) {
+    if (common_ns && vote.supports(majority_ns))
+      common_ns = common_ns->intersect(vote.time_ns);
+  }
+  return !common_ns;
 }
 
 }  // namespace
@@ -41,14 +64,11 @@ void ConflictLog::review_votes(std::span<Vote> votes) {
 }
 
 std::optional<Interval> find_majority(std::span<const Vote> votes) {
-  std::optional<Interval> majority;
-  for (const Vote& vote : votes) {
-    for (const double end_ns : {vote.time_ns.low, vote.time_ns.high}) {
-      const Interval point{end_ns, end_ns};
-      if (has_majority(votes, end_ns)) majority = point.compute_hull(majority.value_or(point));
-    }
-  }
-  return majority;
+  const std::optional<Interval> majority_ns =
+      find_majority_by(votes, &Vote::time_ns, &Vote::branch);
+  if (!majority_ns || !is_tied(votes, *majority_ns)) return majority_ns;
+  return find_majority_by(votes, &Vote::followed_time_ns, &Vote::grandmaster)
+      .value_or(*majority_ns);
 }
 
 bool is_single_vote(std::span<const Vote> votes) {

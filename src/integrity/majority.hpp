@@ -16,6 +16,9 @@ struct Vote {
   /// The source's key and the start of its set. An edit, a step and a new floor restart the set.
   std::pair<std::uint64_t, MonotonicTime> set_id;
   bool is_refused = false;
+  /// The time that the source follows. `time_ns` also covers the other side of its disputes.
+  Interval followed_time_ns = time_ns;
+  std::uint64_t grandmaster = 0;
   bool is_void = false;  ///< It counts against every time.
 
   [[nodiscard]] bool supports(Interval range_ns) const {
@@ -40,7 +43,8 @@ class ConflictLog {
 };
 
 /// Returns the hull of the times that have more than half of the votes. The sources of one branch
-/// can inherit one error, so they share one vote.
+/// can inherit one error, so they share one vote. A source that covers a dispute votes for both of
+/// its sides, so a tie goes to the time that most grandmasters' sources follow.
 [[nodiscard]] std::optional<Interval> find_majority(std::span<const Vote> votes);
 
 /// Returns whether all of `votes` share one vote.

@@ -48,6 +48,10 @@ class SourceBound {
   [[nodiscard]] std::optional<LinkBound>& get_link() { return link_; }
   [[nodiscard]] const std::optional<LinkBound>& get_link() const { return link_; }
   [[nodiscard]] const std::optional<TimeSet>& get_set() const { return record_.set; }
+  /// Returns the part of the set that supports the majority before the first lock.
+  [[nodiscard]] const std::optional<TimeSet>& get_vote() const {
+    return follows_majority_ && record_.followed_set ? record_.followed_set : record_.set;
+  }
   [[nodiscard]] FalsetickerReason get_falseticker_reason() const {
     return to_falseticker_reason(record_.state);
   }
@@ -154,6 +158,7 @@ class SourceBound {
   bool has_lease_ = false;
   bool has_chain_ = false;  ///< To a grandmaster, which may be in holdover.
   bool has_refuted_floor_ = false;
+  bool follows_majority_ = false;
   /// No record says whether clients still have time that an earlier process took from it.
   bool has_unknown_use_ = true;
   // Events that the combiner has not processed yet.

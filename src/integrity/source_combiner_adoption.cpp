@@ -27,17 +27,20 @@ void SourceCombiner::apply_majority(Instant now) {
     const TimeSet set = source->polygon_->compute_box(now.oscillator);
     if (voters.empty()) origin = set.compute_midpoint().time;
     voters.push_back(source);
+    const TimeSet followed_set = source->record_.followed_set.value_or(set);
     votes.push_back({set.compute_error_ns(origin),
                      source->served_.branch,
                      {source->record_.key, source->set_start_},
-                     source->is_suspect()});
+                     source->is_suspect(),
+                     followed_set.extrapolate(now.oscillator).compute_error_ns(origin),
+                     source->record_.grandmaster});
   }
   conflicts_.review_votes(votes);
   const std::optional<Interval> majority_ns = find_majority(votes);
   has_majority_ = majority_ns || voters.empty();
   for (std::size_t index = 0; index < voters.size(); ++index) {
     SourceBound& voter = *voters[index];
-
+    voter.follows_majority_ = majority_ns && majority_ns->overlaps(votes[index].followed_time_ns);
     if (majority_ns && votes[index].supports(*majority_ns)) {
       // A lone vote is its own majority, which is no evidence against a refusal. A conflicting
       // source has a horizon to vote again, from when both can have a grandmaster.

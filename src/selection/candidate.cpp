@@ -80,7 +80,7 @@ void Candidate::update_vote(MonotonicTime now, bool has_checkpoint, double phase
   if (has_checkpoint || !is_available() || bound_.is_suspect()) {
     narrow_vote_time_ = MonotonicTime::min();
     narrow_vote_start_ = MonotonicTime::max();
-  } else if (const TimeSet& set = bound_.get_set().value();
+  } else if (const TimeSet& set = bound_.get_vote().value();
              set.get_radius_ns() <= phase_budget_ns &&
              bound_.get_link().value().is_confirmed(set.get_anchor())) {
     narrow_vote_time_ = now;

@@ -130,12 +130,8 @@ def test_client_ports_fail_over_between_ethernet_grandmasters(seed, tmp_path):
 
 @pytest.mark.parametrize("seed", [3, 4, 5])
 def test_objection_from_a_wrong_grandmaster_keeps_radios_transmitting(seed, tmp_path):
-    scenario = "timing-dependent/objection-from-wrong-grandmaster.toml"
-    report = simulate_scenario(scenario, tmp_path, "--seed", seed, expected_status=None)
-    violated_promises = {key for key, count in report["violations"].items() if count}
-    assert violated_promises <= {"availability", "relock"}
-    if report["transmit_ratio"] < 1:
-        pytest.xfail("the correct relay holds over while a starting relay objects")
+    scenario = "regressions/objection-from-wrong-grandmaster.toml"
+    assert simulate_scenario(scenario, tmp_path, "--seed", seed)["transmit_ratio"] == 1
 
 
 @pytest.mark.parametrize("short_exchange", ["true", "false"])
