@@ -60,6 +60,10 @@ class SourceBound {
     return !std::holds_alternative<Truechimer>(record_.state);
   }
   [[nodiscard]] bool is_truechimer() const { return record_.set && !is_suspect(); }
+  /// Rule 4: see `Truechimer`. A suspect has no disagreement.
+  [[nodiscard]] bool is_disagreeing() const {
+    return !is_suspect() && std::get<Truechimer>(record_.state).is_disagreeing;
+  }
   /// Returns whether the set is composed from that of the parent's suspect.
   [[nodiscard]] bool uses_parent_suspect() const {
     return served_.follows_suspect && record_.trusts_parent_suspect;
@@ -113,10 +117,6 @@ class SourceBound {
   void end_refusal() { record_.state = Suspect{}; }
   void clear_suspicion() {
     if (is_suspect()) record_.state = Truechimer{};
-  }
-  /// Rule 4: see `Truechimer`. A suspect has no disagreement.
-  [[nodiscard]] bool is_disagreeing() const {
-    return !is_suspect() && std::get<Truechimer>(record_.state).is_disagreeing;
   }
   [[nodiscard]] std::optional<Interval> get_disagreement_ns() const {
     return is_suspect() ? std::nullopt : std::get<Truechimer>(record_.state).disagreement_ns;

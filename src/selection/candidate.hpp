@@ -41,6 +41,9 @@ class Candidate {
   [[nodiscard]] Duration get_usable_duration(MonotonicTime now) const {
     return condition_ == SourceCondition::kUsable ? now - usable_start_ : Duration{};
   }
+  /// True while it disagrees with another grandmaster, which the local oscillator supports.
+  [[nodiscard]] bool is_drifting() const { return is_drifting_; }
+  void set_drifting(bool is_drifting) { is_drifting_ = is_drifting; }
   /// Records that a relay has left this source because of its draining flag.
   void record_drain(MonotonicTime now) { drain_time_ = now; }
   /// A server sends the flag of a forwarded drain to a standby only if that has had it as an active
@@ -69,6 +72,7 @@ class Candidate {
   SourceCondition holdover_condition_ = SourceCondition::kNoResponse;
   bool is_measured_ = false;  ///< Replies of either kind arrive.
   bool is_within_budget_ = false;
+  bool is_drifting_ = false;
   bool can_start_holdover_ = false;
   double bound_ns_ = 0;
   MonotonicTime usable_start_;  ///< It has been usable, and never silent, since this time.

@@ -1,6 +1,8 @@
 // The loop rule: labels rise strictly toward the root, so no cycle can exist.
 #pragma once
 
+#include <utility>
+
 #include "ptp/wire/source_status.hpp"
 
 namespace synctree {
@@ -26,7 +28,13 @@ class LoopGuard {
   void advance_label(const Label& offered) {
     if (permits_label(offered) && offered.hop_count < Label{}.hop_count) {
       label_ = {offered.origin_time, static_cast<std::uint16_t>(offered.hop_count + 1)};
+      has_claimed_root_ = false;
     }
+  }
+
+  /// Takes the higher `label` once after each advance. The relay must have no edge.
+  void claim_root(const Label& label) {
+    if (!std::exchange(has_claimed_root_, true)) label_ = label;
   }
 
   [[nodiscard]] const Label& get_label() const { return label_; }
@@ -34,6 +42,7 @@ class LoopGuard {
  private:
   Label label_;
   MonotonicTime quiet_end_;
+  bool has_claimed_root_ = false;
 };
 
 }  // namespace synctree

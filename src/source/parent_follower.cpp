@@ -10,6 +10,7 @@
 #include "ptp/multicast/client.hpp"
 #include "ptp/unicast/grant_client.hpp"
 #include "selection/utc_vote.hpp"
+#include "source/drifting_sources.hpp"
 
 namespace synctree {
 namespace {
@@ -230,6 +231,7 @@ void ParentFollower::select_parent(Instant now) {
         estimate ? std::optional{estimate->clamp_estimate()} : std::nullopt,
         config_.phase_budget_ns);
   }
+  mark_drifting_sources(drift_arbiter_, sources_);
   selector_.select_parent(now.monotonic, candidates_, config_.phase_budget_ns);
   selector_.select_weighted_standbys(now.monotonic, candidates_, lease_.get_grandmaster(),
                                      config_.phase_budget_ns);
@@ -277,7 +279,7 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
       (record.weighted_standbys & ~state.target.weighted_standbys) == 0 &&
       now.oscillator >= record.activation_time) {
     selector_.advance_label(now.monotonic,
-                            state.target.time->set.clamp(ReferenceTime::max(), 0).time);
+                            state.target.time->set.clamp(ReferenceTime::max(), 0).time, config_.port.identity);
   }
   state.status.served.branch = branch_;
   state.status.label = selector_.get_label();
@@ -365,6 +367,8 @@ void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
   const TimeEstimate estimate = steering_.update_estimate(set, source, config_.phase_budget_ns);
   state.status.served = result.served;
   state.status.estimate = result.own_set.clamp(estimate.time, estimate.rate_ppb);
+  if (source && !state.is_disputed && source->deviations.rate_ppb <= DriftArbiter::kMaxRateSigmaPpb)
+    drift_arbiter_.add_rate(estimate.anchor, estimate.rate_ppb);
   state.target.time = {result.served.time, state.status.estimate};
   // The middle of a cover for a suspect is neither side's time. The clients of an Ethernet port
   // have no bound, so they would get only the error.
@@ -421,6 +425,7 @@ void ParentFollower::reset_time(MonotonicTime now) {
   first_lock_gate_.reset();
   holdover_gate_.reset();
   steering_ = Steering{};
+  drift_arbiter_ = {};
   selector_.reset_label(now);
 }
 

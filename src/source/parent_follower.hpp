@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/client_objection.hpp"
+#include "estimation/drift_arbiter.hpp"
 #include "integrity/source_combiner.hpp"
 #include "node/node_config.hpp"
 #include "node/node_status.hpp"
@@ -37,6 +38,7 @@ class ParentFollower {
   void restore_combiner(MonotonicTime now, const CombinerRecord& combiner);
   void restore_estimate(const ClockRecord& record) {
     steering_ = {record.get_estimate(), record.get_time_set().get_radius_ns()};
+    drift_arbiter_.add_rate(record.activation_time, record.rate_ppb);
   }
   void restore_surveys(const SavedState& state);
   void export_surveys(SavedState& state) const;
@@ -147,6 +149,7 @@ class ParentFollower {
   bool follows_reference_ = false;
   SourceCombiner combiner_;
   Steering steering_;
+  DriftArbiter drift_arbiter_;
   PortFinder find_ethernet_port_;
 };
 

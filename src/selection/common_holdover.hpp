@@ -1,0 +1,46 @@
+// Without a grandmaster, the relay with the highest label is the root on which the others hold
+// over. See journal/common-holdover.md.
+#pragma once
+
+#include "selection/candidate.hpp"
+
+namespace synctree {
+
+/// Returns whether `label` is so old at `time` that no failover is about to renew it.
+[[nodiscard]] inline bool is_frozen(const Label& label, ReferenceTime time) {
+  return label.origin_time < time - 3 * kLeaseDuration;
+}
+
+/// Returns whether `candidate` has a much narrower bound than `incumbent`, or a comparable one and a
+/// higher root. Both must be available, and without a chain to a grandmaster.
+[[nodiscard]] inline bool has_better_holdover(const Candidate& candidate,
+                                              const Candidate& incumbent) {
+  constexpr double kMaxBoundRatio = 1.2;
+  constexpr double kNarrowerBoundRatio = 0.6;
+  const ParentReply& reply = candidate.get_reply();
+  const bool has_higher_root =
+      reply.status.label.origin_time > incumbent.get_reply().status.label.origin_time;
+  return candidate.get_bound().is_truechimer() && candidate.get_bound().owns_lease() &&
+         !reply.is_third_party && !reply.status.served.followed_time &&
+         is_frozen(reply.status.label, reply.status.estimate.time) &&
+         candidate.get_bound_ns() <=
+             (has_higher_root ? kMaxBoundRatio : kNarrowerBoundRatio) * incumbent.get_bound_ns();
+}
+
+/// Returns the label with which a relay without a parent claims the root at `time`. Relays that
+/// lose one grandmaster have equal labels, so none could follow another. The claim orders them by
+/// depth and then by `identity`. It is made only once, before `label` freezes: a later one would put
+/// the relay above a former parent, to which it could then not return.
+[[nodiscard]] inline std::optional<Label> find_root_claim(const Label& label, ReferenceTime time,
+                                                          std::uint64_t identity) {
+  constexpr int kMaxDepth = 64;
+  constexpr int kIdentityCount = 9973;  // A prime. All claims lead by less than 1 ms.
+  if (label.hop_count >= kMaxDepth || is_frozen(label, time) ||
+      !is_frozen(label, time + kLeaseDuration))
+    return std::nullopt;
+  const Duration lead{(kMaxDepth - label.hop_count) * kIdentityCount +
+                      static_cast<int>(identity % kIdentityCount)};
+  return Label{label.origin_time + lead, label.hop_count};
+}
+
+}  // namespace synctree
