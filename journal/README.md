@@ -115,6 +115,8 @@ One file for each decision: the problem, the options with their numbers, and the
 - [The fleet tool](fleet-tool.md)
 - [One `apply`](fleet-apply.md)
 - [A later `plan` of 300,000 radios](fleet-plan-speed.md)
+- [Two grandmasters that drift apart](slow-spoof.md)
+- [A common holdover without grandmasters](common-holdover.md)
 - [Reports up the tree](reports-up-the-tree.md)
 - [Suggesting a declaration from a recording](replay.md)
 

@@ -114,3 +114,16 @@ The return now takes 38 ppb. Seeds 773001 to 773010:
 
 The excess is inherent. A set of width w, under a drift d and a limit D, leaves rates up to sqrt(2 w (D + d)) behind the true one: 101 ppb for 2,100 ns, 0.83 and 1.6 ppb/s.
 A faster return would break the carrier's 50 ppb while locked.
+
+## Long bursts
+
+In bursts of two minutes and up to 2 ms, radios stayed at 16 Hz with bounds of 2 to 4 µs. The meter shows a gain only once a sample has reached an edge, and until then both edges grow alike.
+
+Such a burst differs from a standing queue in each second: the least distances of the even and of the odd samples from the edge differ by a factor of two or more, two times in three.
+The meter then takes the edge's growth as the gain. From 100 ns of gain and 60% of a limit, the link goes to 128 Hz at once, and the standbys to the base rate, which their servers have reserved.
+
+| Four levels of six relays, bursts 80% of the time, four seeds | `transmit_ratio` | Seeds with a late lock | Packets a second |
+|---|---|---|---|
+| Before | 0.969 | 2 | 3,971 |
+| With both changes | 0.978 | 0 | 4,887 |
+| Before, with every radio always at 128 Hz: what rates can give | 0.984 | 0 | 5,423 |

@@ -91,7 +91,9 @@ They now get 50 ppb less a third of the interval's radius.
 
 After a power cycle the rate interval is symmetric, so this gains under 0.001 in the disasters.
 
-## Not built
+## Not built then
+
+Both exist now: see [slow-spoof.md](slow-spoof.md) and [common-holdover.md](common-holdover.md).
 
 - **Not following a slowly spoofed grandmaster.** A ramp within the relays' drift limits fits either grandmaster, so the bound must cover both, and the radios go off the air whichever one the clock follows.
   Steering toward the one whose rate stayed put would only lower the error.

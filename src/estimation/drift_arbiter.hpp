@@ -27,8 +27,8 @@ class DriftArbiter {
   /// and farther than the oscillator used to move.
   [[nodiscard]] bool has_drifted(double rate_ppb, double other_rate_ppb) const {
     const double margin_ppb = std::max(kMinMarginPpb, kDeviationCount * deviation_ppb_);
-    return sample_count_ > 0 && std::abs(rate_ppb - mean_ppb_) >
-                                    2 * std::abs(other_rate_ppb - mean_ppb_) + margin_ppb;
+    return sample_count_ > 0 &&
+           std::abs(rate_ppb - mean_ppb_) > 2 * std::abs(other_rate_ppb - mean_ppb_) + margin_ppb;
   }
 
  private:

@@ -11,8 +11,8 @@ namespace synctree {
   return label.origin_time < time - 3 * kLeaseDuration;
 }
 
-/// Returns whether `candidate` has a much narrower bound than `incumbent`, or a comparable one and a
-/// higher root. Both must be available, and without a chain to a grandmaster.
+/// Returns whether `candidate` has a much narrower bound than `incumbent`, or a comparable one and
+/// a higher root. Both must be available, and without a chain to a grandmaster.
 [[nodiscard]] inline bool has_better_holdover(const Candidate& candidate,
                                               const Candidate& incumbent) {
   constexpr double kMaxBoundRatio = 1.2;
@@ -29,8 +29,8 @@ namespace synctree {
 
 /// Returns the label with which a relay without a parent claims the root at `time`. Relays that
 /// lose one grandmaster have equal labels, so none could follow another. The claim orders them by
-/// depth and then by `identity`. It is made only once, before `label` freezes: a later one would put
-/// the relay above a former parent, to which it could then not return.
+/// depth and then by `identity`. It is made only once, before `label` freezes: a later one would
+/// put the relay above a former parent, to which it could then not return.
 [[nodiscard]] inline std::optional<Label> find_root_claim(const Label& label, ReferenceTime time,
                                                           std::uint64_t identity) {
   constexpr int kMaxDepth = 64;

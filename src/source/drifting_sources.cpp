@@ -5,7 +5,8 @@ namespace {
 
 bool has_disputed_rate(Source& source) {
   return source.get_bound().is_disagreeing() && source.get_candidate().is_available() &&
-         source.get_estimate() && source.get_estimate()->deviations.rate_ppb <= DriftArbiter::kMaxRateSigmaPpb;
+         source.get_estimate() &&
+         source.get_estimate()->deviations.rate_ppb <= DriftArbiter::kMaxRateSigmaPpb;
 }
 
 bool has_drifted(const DriftArbiter& arbiter, Source& source, Source& other) {
@@ -24,10 +25,10 @@ bool has_drifted(const DriftArbiter& arbiter, Source& source, Source& other) {
 void mark_drifting_sources(const DriftArbiter& arbiter,
                            std::span<const std::unique_ptr<Source>> sources) {
   for (const auto& source : sources) {
-    source->get_candidate().set_drifting(
-        has_disputed_rate(*source) && std::ranges::any_of(sources, [&](const auto& other) {
-          return has_drifted(arbiter, *source, *other);
-        }));
+    source->get_candidate().set_drifting(has_disputed_rate(*source) &&
+                                         std::ranges::any_of(sources, [&](const auto& other) {
+                                           return has_drifted(arbiter, *source, *other);
+                                         }));
   }
 }
 

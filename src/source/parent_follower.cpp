@@ -279,7 +279,8 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
       (record.weighted_standbys & ~state.target.weighted_standbys) == 0 &&
       now.oscillator >= record.activation_time) {
     selector_.advance_label(now.monotonic,
-                            state.target.time->set.clamp(ReferenceTime::max(), 0).time, config_.port.identity);
+                            state.target.time->set.clamp(ReferenceTime::max(), 0).time,
+                            config_.port.identity);
   }
   state.status.served.branch = branch_;
   state.status.label = selector_.get_label();

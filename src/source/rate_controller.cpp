@@ -16,6 +16,8 @@ constexpr double kHighNeedRatio = 0.8;
 /// Halving the rates of a whole chain widens its bound by about this share of the limit.
 constexpr double kRatioHysteresis = 0.12;
 constexpr double kMinGainNs = 12;
+/// With this gain, few packets narrow the set, and the next may take tens of seconds at any rate.
+constexpr double kStarvedGainNs = 100;
 /// A raised rate stays until its gain is this much smaller than the one that raises it.
 constexpr double kGainHysteresisFactor = 3;
 constexpr double kMinDownstreamRatio = 0.75;
@@ -72,6 +74,11 @@ void RateController::update_need(std::optional<double> need_ratio) {
   }
 }
 
+void RateController::update_starvation(double need_ratio, double gain_ns) {
+  is_starved_ = need_ratio >= kNormalNeedRatio &&
+                gain_ns * (is_starved_ ? kGainHysteresisFactor : 1) >= kStarvedGainNs;
+}
+
 void RateController::update_rate(const Input& input) {
   for (int* age : {&rate_age_, &surplus_age_, &need_age_}) *age = std::min(*age + 1, kMaxAge);
   update_need(input.need_ratio);
@@ -98,8 +105,9 @@ void RateController::update_rate(const Input& input) {
 
   const double rate_hz = get_rate_hz(input.base_rate_hz);
   lock_delay_ = input.delays_lock ? lock_delay_ + 1 : 0;
-  if (lock_delay_ > (input.is_relay ? kMaxRelayLockDelay : kMaxRadioLockDelay) &&
-      gain_ns >= kMinGainNs) {
+  update_starvation(need_ratio, gain_ns);
+  if (is_starved_ || (lock_delay_ > (input.is_relay ? kMaxRelayLockDelay : kMaxRadioLockDelay) &&
+                      gain_ns >= kMinGainNs)) {
     raised_rate_hz_ = input.max_rate_hz;
     surplus_age_ = 0;
   } else if (needs_more && link_age_ >= kMinLinkAge && rate_age_ >= kRaisingDelay) {

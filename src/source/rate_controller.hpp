@@ -40,14 +40,18 @@ class RateController {
     return std::max(raised_rate_hz_, base_rate_hz);
   }
   [[nodiscard]] RateNeed get_need() const { return has_client_in_need_ ? RateNeed::kHigh : need_; }
+  /// Returns whether the active link is so poor that the bound needs the standbys' packets too.
+  [[nodiscard]] bool is_starved() const { return is_starved_; }
 
  private:
   void update_need(std::optional<double> need_ratio);
+  void update_starvation(double need_ratio, double gain_ns);
 
   double raised_rate_hz_ = 0;
   RateGain mean_gain_;
   RateNeed need_ = RateNeed::kNormal;  ///< Of the node's own bounds.
   bool has_client_in_need_ = false;
+  bool is_starved_ = false;
   // Counts of updates.
   int link_age_ = 0;
   int lock_delay_ = 0;

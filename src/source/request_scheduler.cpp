@@ -98,7 +98,8 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
          (has_working_parent || session.get_service().get_grant_age(now) > kTrialDuration));
     double rate_hz = is_primary ? controller_.get_rate_hz(config_.rate_hz)
                                 : compute_standby_rate(*source, primary);
-    const bool is_needed = !is_primary && source->is_answering() && needed_standby_count-- > 0;
+    const bool is_needed = !is_primary && source->is_answering() &&
+                           (needed_standby_count-- > 0 || controller_.is_starved());
     rate_hz =
         std::max(rate_hz, compute_acquisition_rate(now, *source, is_destination || is_needed));
     rate_hz = std::max(

@@ -82,7 +82,8 @@ TEST_F(PublishedClockTest, RadioLeavesItsRateToTransmitButStaysNearItsEstimate) 
   };
   EXPECT_EQ(count_transmissions(false, 40), 0);
   EXPECT_EQ(count_transmissions(true, 40), 40);
-  EXPECT_LT(count_transmissions(true, 1000), 800);
+  // It leaves its estimate at 11 ppb while it transmits, and returns at 38 ppb.
+  EXPECT_NEAR(count_transmissions(true, 1000), 1000 * 38.0 / (38 + 11), 40);
 }
 
 TEST_F(PublishedClockTest, SlewEndsWithoutAnotherUpdate) {

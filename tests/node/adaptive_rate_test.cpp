@@ -23,6 +23,9 @@ class AdaptiveRateTest : public testing::Test {
       packet.delay = 50us + round_to_duration(mean_ns * std::exponential_distribution{}(engine));
       if (packet.source == make_endpoint(relay.index) && is_access) {
         packet.delay += access_queue;
+        if (access_burst_ns > 0)
+          packet.delay +=
+              round_to_duration(access_burst_ns * std::generate_canonical<double, 53>(engine));
         if (++reply_count % stamped_reply_period != 0) packet.timestamp_delay.reset();
       }
       return true;
@@ -59,6 +62,7 @@ class AdaptiveRateTest : public testing::Test {
   double uplink_jitter_ns = 20;
   double access_jitter_ns = 20;
   Duration access_queue{};
+  double access_burst_ns = 0;
   int stamped_reply_period = 1;
   int reply_count = 0;
 };
@@ -83,6 +87,16 @@ TEST_F(AdaptiveRateTest, AStandingQueueRaisesNoRate) {
   access_queue = 2500ns;
   EXPECT_EQ(measure_max_rate_hz(radio, 300s), kBaseRateHz);
   EXPECT_EQ(radio.get_status().rate_need, RateNeed::kHigh);
+}
+
+TEST_F(AdaptiveRateTest, ABurstWithoutAPacketNearTheFloorRaisesTheRateInTime) {
+  network.run_for(60s);
+  access_burst_ns = 20e6;
+  ASSERT_TRUE(network.run_until([&] { return get_rate_hz(radio) == 128; }, 300s));
+  EXPECT_LT(radio.read_page().bound_ns, 1440);
+  access_burst_ns = 0;
+  network.run_for(100s);
+  EXPECT_EQ(get_rate_hz(radio), kBaseRateHz);
 }
 
 TEST_F(AdaptiveRateTest, TheRateFollowsTheJitter) {

@@ -1,5 +1,7 @@
 """How far radios are steered during and after an outage."""
 
+import re
+
 import pytest
 
 from lab_commands import simulate_scenario
@@ -19,3 +21,38 @@ def test_radios_are_steered_by_the_better_evidence(name, key, limit, seed, tmp_p
     report = simulate_scenario(f"outages/{name}.toml", tmp_path, "--seed", seed)
     assert report["broken_limits"] == []
     assert report[key] <= limit
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_radios_leave_a_slowly_spoofed_grandmaster(seed, tmp_path):
+    """The spoofed grandmaster ends 9,800 ns off."""
+    report = simulate_scenario("outages/slow-spoof.toml", tmp_path, "--seed", seed)
+    assert report["max_abs_error_ns"] <= 1500
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_radios_do_not_move_to_a_slowly_spoofed_standby(seed, tmp_path):
+    scenario = "outages/slow-spoof-of-standby.toml"
+    report = simulate_scenario(scenario, tmp_path, "--seed", seed, expected_status=None)
+    assert report["max_abs_error_ns"] <= 140
+    assert {key for key, count in report["violations"].items() if count} <= {"relock"}
+
+
+def test_a_wrong_choice_between_drifting_grandmasters_gives_no_lock(tmp_path):
+    report = simulate_scenario("outages/slow-spoof-mirrored.toml", tmp_path)
+    assert report["max_abs_error_ns"] > 5000
+    assert report["max_bound_ns"] >= report["max_abs_error_ns"]
+    assert report["excused"]["accuracy"] == 0
+
+
+@pytest.mark.parametrize("seed", [1, 3, 5])
+def test_relays_hold_over_on_one_root(seed, tmp_path):
+    options = ("--seed", seed, "--log", "r*", "--log-interval-s", 10)
+    report = simulate_scenario("outages/common-holdover.toml", tmp_path, *options)
+    assert report["max_relock_s"] <= 2
+    pattern = r"^690\.\d+ (\S+) status state=holdover .* error_ns=(\S+) .* parent=(\S+)"
+    rows = re.findall(pattern, (tmp_path / "nodes.log").read_text(), re.MULTILINE)
+    assert len(rows) == 8
+    assert len([name for name, _, parent in rows if parent == "-"]) == 1
+    errors_ns = [int(error_ns) for _, error_ns, _ in rows]
+    assert max(errors_ns) - min(errors_ns) <= 300

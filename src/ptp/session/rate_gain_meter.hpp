@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cmath>
 #include <optional>
 
 #include "core/interval.hpp"
@@ -39,7 +40,13 @@ class RateGainMeter {
     std::array<Edge, 2> edges;
     double gain_sum_ns = 0;
     int sample_count = 0;
+    /// The least distances of the even and the odd samples from the edge, since `take_gain`.
+    std::array<double, 2> min_distances_ns{HUGE_VAL, HUGE_VAL};
+    double growth_ns = 0;  ///< Of the edge, since a sample last reached it.
   };
+
+  /// Returns the gain that `pair` would have shown, if a sample had reached its edge.
+  [[nodiscard]] static double estimate_missed_gain_ns(const EdgePair& pair);
 
   std::optional<Interval> link_rate_ppb_;
   PerDirection<EdgePair> pairs_;
