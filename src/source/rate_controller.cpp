@@ -76,7 +76,8 @@ void RateController::update_need(std::optional<double> need_ratio) {
 
 void RateController::update_starvation(double need_ratio, double gain_ns) {
   is_starved_ = need_ratio >= kNormalNeedRatio &&
-                gain_ns * (is_starved_ ? kGainHysteresisFactor : 1) >= kStarvedGainNs;
+                (is_starved_ ? gain_ns * kGainHysteresisFactor >= kStarvedGainNs
+                             : gain_ns >= kStarvedGainNs && link_age_ >= kMinLinkAge);
 }
 
 void RateController::update_rate(const Input& input) {
