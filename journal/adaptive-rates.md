@@ -125,7 +125,7 @@ The meter then takes the edge's growth as the gain. From 100 ns of gain and 60% 
 | Four levels of six relays, bursts 80% of the time, four seeds | `transmit_ratio` | Seeds with a late lock | Packets a second |
 |---|---|---|---|
 | Before | 0.969 | 2 | 3,971 |
-| With both changes | 0.978 | 0 | 4,887 |
+| With both changes | 0.977 | 0 | 4,816 |
 | Before, with every radio always at 128 Hz: what rates can give | 0.984 | 0 | 5,423 |
 
 The first version also did that on a young link, whose wide rate interval looks like growth. carrier then sent 2.5 times the packets in its first 50 s, so the link must be 30 s old.
