@@ -129,3 +129,4 @@ The meter then takes the edge's growth as the gain. From 100 ns of gain and 60% 
 | Before, with every radio always at 128 Hz: what rates can give | 0.984 | 0 | 5,423 |
 
 The first version also did that on a young link, whose wide rate interval looks like growth. carrier then sent 2.5 times the packets in its first 50 s, so the link must be 30 s old.
+It also counted the hidden gain in ordinary bursts of a few seconds, which cost carrier 3.3% more packets at 2% of its radios for 2 ns of its p99. So the edge must be 15 s old too.

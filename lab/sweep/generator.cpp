@@ -226,8 +226,11 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
   if (!options.uses_basic_keys)
     add_features(derive_seed(seed, index), options, result.is_surveyed, schedule);
   if (options.breaks_limits) {
+    RandomChoices spoof_random(derive_seed(derive_seed(seed, index), "spoof"));
+    const bool is_spoofed = schedule.grandmaster_count > 1 && !options.uses_basic_keys &&
+                            !options.omits_operations && spoof_random.draw_bernoulli(0.08);
     redraw_until(false, schedule, [&](Schedule& candidate) {
-      result.fault_kind = add_fault(random, candidate);
+      result.fault_kind = (is_spoofed ? add_slow_spoof : add_fault)(random, candidate);
       while (random.draw_bernoulli(0.15)) {
         if (add_fault(random, candidate) != result.fault_kind) result.fault_kind = "several";
       }

@@ -84,6 +84,19 @@ std::string add_queue_beyond_window(RandomChoices& random, Schedule& schedule) {
 
 }  // namespace
 
+std::string add_slow_spoof(RandomChoices& random, Schedule& schedule) {
+  ScheduleEvent event = draw_event_span(random, schedule);
+  event.action = EventAction::kFrequencyRamp;
+  event.targets = {random.draw_integer(0, schedule.grandmaster_count - 1)};
+  const double duration_s = random.draw_rounded({200, 800});
+  event.duration_s = duration_s;
+  schedule.profile.max_duration_s += duration_s;
+  const double phase_change_ns = random.draw_element({-1, 1}) * random.draw_rounded({1000, 20'000});
+  event.keys = fmt::format(", ppb_per_s = {:.4f}", 2 * phase_change_ns / duration_s / duration_s);
+  schedule.events.push_back(event);
+  return "slow_spoof";
+}
+
 std::string add_fault(RandomChoices& random, Schedule& schedule) {
   if (schedule.profile.floor_window_s && random.draw_bernoulli(0.1)) {
     return add_queue_beyond_window(random, schedule);

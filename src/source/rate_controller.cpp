@@ -16,7 +16,7 @@ constexpr double kHighNeedRatio = 0.8;
 /// Halving the rates of a whole chain widens its bound by about this share of the limit.
 constexpr double kRatioHysteresis = 0.12;
 constexpr double kMinGainNs = 12;
-/// With this gain, few packets narrow the set, and the next may take tens of seconds at any rate.
+/// With this hidden gain, few packets narrow the set, and the next may take tens of seconds at any rate.
 constexpr double kStarvedGainNs = 100;
 /// A raised rate stays until its gain is this much smaller than the one that raises it.
 constexpr double kGainHysteresisFactor = 3;
@@ -74,8 +74,9 @@ void RateController::update_need(std::optional<double> need_ratio) {
   }
 }
 
-void RateController::update_starvation(double need_ratio, double gain_ns) {
-  is_starved_ = need_ratio >= kNormalNeedRatio &&
+void RateController::update_starvation(double need_ratio, bool can_gain) {
+  const double gain_ns = mean_gain_.hidden_radius_ns;
+  is_starved_ = can_gain && need_ratio >= kNormalNeedRatio &&
                 (is_starved_ ? gain_ns * kGainHysteresisFactor >= kStarvedGainNs
                              : gain_ns >= kStarvedGainNs && link_age_ >= kMinLinkAge);
 }
@@ -88,7 +89,8 @@ void RateController::update_rate(const Input& input) {
     link_age_ = std::min(link_age_ + 1, kMaxAge);
     const double weight = std::max(kFilterGain, 1.0 / link_age_);
     mean_gain_ = {std::lerp(mean_gain_.radius_ns, input.gain->radius_ns, weight),
-                  std::lerp(mean_gain_.downstream_ratio, input.gain->downstream_ratio, weight)};
+                  std::lerp(mean_gain_.downstream_ratio, input.gain->downstream_ratio, weight),
+                  std::lerp(mean_gain_.hidden_radius_ns, input.gain->hidden_radius_ns, weight)};
   }
   // Below that ratio, more requests would take transmit timestamps from the server's other clients.
   const bool can_gain =
@@ -106,7 +108,7 @@ void RateController::update_rate(const Input& input) {
 
   const double rate_hz = get_rate_hz(input.base_rate_hz);
   lock_delay_ = input.delays_lock ? lock_delay_ + 1 : 0;
-  update_starvation(need_ratio, gain_ns);
+  update_starvation(need_ratio, can_gain);
   if (is_starved_ || (lock_delay_ > (input.is_relay ? kMaxRelayLockDelay : kMaxRadioLockDelay) &&
                       gain_ns >= kMinGainNs)) {
     raised_rate_hz_ = input.max_rate_hz;

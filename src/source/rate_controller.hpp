@@ -45,7 +45,7 @@ class RateController {
 
  private:
   void update_need(std::optional<double> need_ratio);
-  void update_starvation(double need_ratio, double gain_ns);
+  void update_starvation(double need_ratio, bool can_gain);
 
   double raised_rate_hz_ = 0;
   RateGain mean_gain_;

@@ -19,6 +19,9 @@ namespace synctree::mutation {
   return !std::is_constant_evaluated() && name == get_selected_mutant();
 }
 
+/// Counts the calls of the two functions below.
+inline thread_local std::size_t call_count = 0;
+
 /// Returns errors of every size, and rates that are not finite.
 [[nodiscard]] TimeEstimate corrupt_estimate(const TimeEstimate& estimate);
 /// Returns a random index below `count` that changes every few seconds.

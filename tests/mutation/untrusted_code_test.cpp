@@ -1,10 +1,9 @@
-// The estimator and the selector may be arbitrarily wrong, and `bound` still holds.
+// The estimator, the selector and the rates may be arbitrarily wrong, and `bound` still holds.
 #include <gtest/gtest.h>
 #include <tbb/parallel_for.h>
 
 #include <atomic>
 
-#include "lab/model/random_stream.hpp"
 #include "lab/scenario_file/scenario_file.hpp"
 #include "lab/simulator/simulator.hpp"
 #include "lab/sweep/generator.hpp"
@@ -13,8 +12,6 @@
 
 namespace synctree::mutation {
 namespace {
-
-thread_local std::size_t call_count = 0;
 
 /// Runs schedules of the sweep within limits.
 void expect_bound_holds(std::string_view mutant) {
@@ -41,26 +38,7 @@ TEST(UntrustedCodeTest, GarbageSteering) { expect_bound_holds("garbage_steering"
 
 TEST(UntrustedCodeTest, RandomSelector) { expect_bound_holds("random_selector"); }
 
+TEST(UntrustedCodeTest, RandomRates) { expect_bound_holds("random_rates"); }
+
 }  // namespace
-
-TimeEstimate corrupt_estimate(const TimeEstimate& estimate) {
-  ++call_count;
-  lab::RandomStream random(estimate.anchor.time_since_epoch().count());
-  const auto draw_error = [&] {
-    return random.draw_symmetric(std::pow(10, random.draw_uniform({0, 18})));
-  };
-  const std::array times{estimate.time + round_to_duration(draw_error()), ReferenceTime{},
-                         ReferenceTime::min(), ReferenceTime::max()};
-  const std::array rates_ppb{estimate.rate_ppb + draw_error(), std::nan(""), HUGE_VAL, -HUGE_VAL,
-                             1e300};
-  return {estimate.anchor + round_to_duration(draw_error()),
-          times.at(random.draw_bits() % times.size()),
-          rates_ppb.at(random.draw_bits() % rates_ppb.size())};
-}
-
-std::size_t draw_index(MonotonicTime now, std::size_t count) {
-  ++call_count;
-  return lab::RandomStream(now.time_since_epoch() / 3s).draw_bits() % count;
-}
-
 }  // namespace synctree::mutation

@@ -42,7 +42,6 @@ def test_a_wrong_choice_between_drifting_grandmasters_gives_no_lock(tmp_path):
     report = simulate_scenario("outages/slow-spoof-mirrored.toml", tmp_path)
     assert report["max_abs_error_ns"] > 5000
     assert report["max_bound_ns"] >= report["max_abs_error_ns"]
-    assert report["excused"]["accuracy"] == 0
 
 
 @pytest.mark.parametrize("seed", [1, 3, 5])

@@ -9,6 +9,8 @@ namespace {
 
 /// An edge that no sample has reached for this long may precede a step of either oscillator.
 constexpr double kMaxEdgeAgeS = 300;
+/// A burst that is younger is likely to end before a higher rate would put a sample on the edge.
+constexpr double kMinHiddenAgeS = 15;
 /// Limits the weight of a restarted edge in the mean.
 constexpr double kMaxSampleGainNs = 500;
 
@@ -46,9 +48,11 @@ void RateGainMeter::add_sample(const Sample& sample) {
 
 // In a burst that scatters delays over milliseconds, both edges can grow alike for minutes. Unlike
 // in a standing queue, the two halves' least distances then differ by about as much as they are.
-double RateGainMeter::estimate_missed_gain_ns(const EdgePair& pair) {
+double RateGainMeter::estimate_hidden_gain_ns(const EdgePair& pair) {
   const auto [low_ns, high_ns] = std::minmax(pair.min_distances_ns[0], pair.min_distances_ns[1]);
-  if (!std::isfinite(high_ns) || high_ns < 2 * low_ns) return 0;
+  if (std::min(pair.edges[0].age_s, pair.edges[1].age_s) < kMinHiddenAgeS ||
+      !std::isfinite(high_ns) || high_ns < 2 * low_ns)
+    return 0;
   return std::clamp(std::min(low_ns, pair.growth_ns), 0.0, kMaxSampleGainNs);
 }
 
@@ -58,9 +62,8 @@ std::optional<RateGain> RateGainMeter::take_gain() {
   RateGain gain{.downstream_ratio =
                     static_cast<double>(downstream.sample_count) / upstream.sample_count};
   for (EdgePair& pair : pairs_) {
-    const double mean_gain_ns =
-        std::exchange(pair.gain_sum_ns, 0) / std::exchange(pair.sample_count, 0);
-    gain.radius_ns += std::max(mean_gain_ns, estimate_missed_gain_ns(pair)) / 2;
+    gain.radius_ns += std::exchange(pair.gain_sum_ns, 0) / std::exchange(pair.sample_count, 0) / 2;
+    gain.hidden_radius_ns += estimate_hidden_gain_ns(pair) / 2;
     pair.min_distances_ns.fill(HUGE_VAL);
   }
   return gain;

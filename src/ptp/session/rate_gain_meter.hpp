@@ -15,6 +15,8 @@ struct RateGain {
   double radius_ns = 0;
   /// Downstream over upstream samples. It is below 1 if the server lacks transmit timestamps.
   double downstream_ratio = 1;
+  /// The gain that a long burst hides from `radius_ns`, because no sample reaches an edge.
+  double hidden_radius_ns = 0;
 };
 
 /// Tracks the edge of the link's phase interval twice in each direction: from the even samples, and
@@ -46,7 +48,7 @@ class RateGainMeter {
   };
 
   /// Returns the gain that `pair` would have shown, if a sample had reached its edge.
-  [[nodiscard]] static double estimate_missed_gain_ns(const EdgePair& pair);
+  [[nodiscard]] static double estimate_hidden_gain_ns(const EdgePair& pair);
 
   std::optional<Interval> link_rate_ppb_;
   PerDirection<EdgePair> pairs_;
