@@ -122,7 +122,7 @@ In bursts of two minutes and up to 2 ms, radios stayed at 16 Hz with bounds of 2
 Such a burst differs from a standing queue in each second: the least distances of the even and of the odd samples from the edge differ by a factor of two or more, two times in three.
 The meter then takes the edge's growth as the gain. From 100 ns of gain and 60% of a limit, the link goes to 128 Hz at once, and the standbys to the base rate, which their servers have reserved.
 
-| Four levels of six relays, bursts 80% of the time, four seeds | `transmit_ratio` | Seeds with a late lock | Packets a second |
+| Four levels of six relays on fibre without jitter, bursts 80% of the time, four seeds | `transmit_ratio` | Seeds with a late lock | Packets a second |
 |---|---|---|---|
 | Before | 0.969 | 2 | 3,971 |
 | With both changes | 0.977 | 0 | 4,816 |

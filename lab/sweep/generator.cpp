@@ -177,6 +177,26 @@ void add_features(std::uint64_t seed, const GeneratorOptions& options, bool is_s
   RandomChoices overload_random(derive_seed(seed, 39));
   if (!is_surveyed && overload_random.draw_bernoulli(0.2)) add_overload(overload_random, schedule);
   draw_frequency_references(seed, schedule);
+  RandomChoices loss_random(derive_seed(seed, "isolated losses"));
+  if (!options.omits_operations)
+    redraw_until(true, schedule,
+                 [&](Schedule& candidate) { add_isolated_losses(loss_random, candidate); });
+}
+
+/// Returns the kind of the faults.
+std::string draw_faults(std::uint64_t seed, const GeneratorOptions& options, RandomChoices& random,
+                        Schedule& schedule) {
+  RandomChoices spoof_random(derive_seed(seed, "spoof"));
+  const bool is_spoofed = schedule.grandmaster_count > 1 && !options.uses_basic_keys &&
+                          !options.omits_operations && spoof_random.draw_bernoulli(0.08);
+  std::string kind;
+  redraw_until(false, schedule, [&](Schedule& candidate) {
+    kind = (is_spoofed ? add_slow_spoof : add_fault)(random, candidate);
+    while (random.draw_bernoulli(0.15)) {
+      if (add_fault(random, candidate) != kind) kind = "several";
+    }
+  });
+  return kind;
 }
 
 }  // namespace
@@ -226,15 +246,7 @@ GeneratedScenario generate_scenario(std::uint64_t seed, std::uint64_t index,
   if (!options.uses_basic_keys)
     add_features(derive_seed(seed, index), options, result.is_surveyed, schedule);
   if (options.breaks_limits) {
-    RandomChoices spoof_random(derive_seed(derive_seed(seed, index), "spoof"));
-    const bool is_spoofed = schedule.grandmaster_count > 1 && !options.uses_basic_keys &&
-                            !options.omits_operations && spoof_random.draw_bernoulli(0.08);
-    redraw_until(false, schedule, [&](Schedule& candidate) {
-      result.fault_kind = (is_spoofed ? add_slow_spoof : add_fault)(random, candidate);
-      while (random.draw_bernoulli(0.15)) {
-        if (add_fault(random, candidate) != result.fault_kind) result.fault_kind = "several";
-      }
-    });
+    result.fault_kind = draw_faults(derive_seed(seed, index), options, random, schedule);
     result.text = fmt::format("# fault: {}\n", result.fault_kind);
   }
   if (!options.uses_basic_keys && !options.omits_operations) {

@@ -39,4 +39,23 @@ void add_frequency_references(RandomChoices& random, Schedule& schedule) {
   if (!common_loss.targets.empty()) schedule.events.push_back(common_loss);
 }
 
+void add_isolated_losses(RandomChoices& random, Schedule& schedule) {
+  for (std::size_t index = schedule.grandmaster_count; index < schedule.nodes.size(); ++index) {
+    if (schedule.nodes[index].frequency_reference.empty() || !random.draw_bernoulli(0.4)) continue;
+    const auto add_event = [&](EventAction action, double start_s, double duration_s) {
+      ScheduleEvent& event = schedule.events.emplace_back(ScheduleEvent{.start_s = start_s});
+      event.action = action;
+      event.targets = {index};
+      event.duration_s = duration_s;
+    };
+    const double start_s = schedule.profile.last_event_start_s;
+    const double loss_start_s = start_s + random.draw_rounded({1, 40});
+    const double loss_duration_s = random.draw_rounded({5, 60});
+    add_event(EventAction::kPartition, start_s, loss_start_s - start_s + loss_duration_s + 40);
+    add_event(EventAction::kFrequencyReferenceLoss, loss_start_s, loss_duration_s);
+    if (random.draw_bernoulli(0.3))
+      add_event(EventAction::kPause, loss_start_s - 0.5, loss_duration_s + 10);
+  }
+}
+
 }  // namespace synctree::lab

@@ -16,7 +16,8 @@ constexpr double kHighNeedRatio = 0.8;
 /// Halving the rates of a whole chain widens its bound by about this share of the limit.
 constexpr double kRatioHysteresis = 0.12;
 constexpr double kMinGainNs = 12;
-/// With this hidden gain, few packets narrow the set, and the next may take tens of seconds at any rate.
+/// With this hidden gain, few packets narrow the set, and the next may take tens of seconds at any
+/// rate.
 constexpr double kStarvedGainNs = 100;
 /// A raised rate stays until its gain is this much smaller than the one that raises it.
 constexpr double kGainHysteresisFactor = 3;

@@ -73,7 +73,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
   if (now >= next_update_time_) update_controller(now, primary, follows_reference);
 
   max_rate_hz_ = 0;
-  int needed_standby_count = needs_standbys_ ? kProbedStandbyCount : 0;
+  int needed_standby_count = needs_standbys() ? kProbedStandbyCount : 0;
   const bool is_relay = config_.role == Role::kRelay;
   // A radio that is still on a full parent has no usable standby. It asks the others as an active
   // client, so that a full one makes room in turn.
@@ -98,8 +98,7 @@ void RequestScheduler::send_requests(MonotonicTime now, Duration tick_period,
          (has_working_parent || session.get_service().get_grant_age(now) > kTrialDuration));
     double rate_hz = is_primary ? controller_.get_rate_hz(config_.rate_hz)
                                 : compute_standby_rate(*source, primary);
-    const bool is_needed = !is_primary && source->is_answering() &&
-                           (needed_standby_count-- > 0 || controller_.is_starved());
+    const bool is_needed = !is_primary && source->is_answering() && needed_standby_count-- > 0;
     rate_hz =
         std::max(rate_hz, compute_acquisition_rate(now, *source, is_destination || is_needed));
     rate_hz = std::max(

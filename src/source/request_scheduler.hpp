@@ -33,6 +33,7 @@ class RequestScheduler {
   [[nodiscard]] RateNeed get_need() const { return controller_.get_need(); }
 
  private:
+  [[nodiscard]] bool needs_standbys() const { return needs_standbys_ || controller_.is_starved(); }
   void update_controller(MonotonicTime now, const Candidate& primary, bool follows_reference);
   [[nodiscard]] std::optional<double> take_need_ratio(const Candidate& primary);
   [[nodiscard]] double compute_standby_rate(const Candidate& standby,
