@@ -80,3 +80,9 @@ No set was empty, and rule 10 restores the width before the reference narrows it
 A relay with an unseen loss of 9 ppb in a holdover locked within 5 s of its parent's return, and its radios within 20 s.
 Real daemons with synce4l 1.2.0 and the feeder kept their holdover through a pause, a kill and a stopped synce4l. A PHC reset, a restart with a weaker limit and an older page each discarded the set.
 With `steer_phc` and the default driver limits, the bound grew by 80 to 700 ppb.
+
+## Mutants in the sweep
+
+`bench/sweep/catch_mutants.py` on the 58 passing schedules with SyncE of `sweep --count 500 --seed 773200` caught `detection_time` and `reference_offset`.
+The three mutants of the spans and `reference_wander_at_loss` survived; the others were not run. The probable cause is that a parent's next reply contradicts the false set, which drops it.
+The generator therefore now also takes SyncE away while a node has no parent. The unit tests kill all of these mutants.

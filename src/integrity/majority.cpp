@@ -34,8 +34,7 @@ std::optional<Interval> find_majority_by(std::span<const Vote> votes, Interval V
 bool is_tied(std::span<const Vote> votes, Interval majority_ns) {
   std::optional<Interval> common_ns = majority_ns;
   for (const Vote& vote : votes) {
-    if (common_ns && vote.supports(majority_ns))
-      common_ns = common_ns->intersect(vote.time_ns);
+    if (common_ns && vote.supports(majority_ns)) common_ns = common_ns->intersect(vote.time_ns);
   }
   return !common_ns;
 }
