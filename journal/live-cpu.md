@@ -100,3 +100,8 @@ same reports, and a small carrier differs only in the sixth digit of `rms_error_
 
 **What stands in the way of less.** The profile is flat, apart from the prefetch of each radio's arena, which has grown from 44 to 57 KB: 27% of a radio host on that machine, and
 27 GB/s at full size. Each of three sources has 11 KB. Only about an eighth of the lines are written in every tick, but the lines that are only read are unknown, and a list of lines was a loss before.
+
+**Result: not enough.** Five runs of carrier at c7ed0993 on a quiet machine (`run`, seeds 1 to 5, 42 s with a grandmaster's crash) were all void, each for a radio host that ran for 1.4 to 1.7 s and waited for
+2.7 to 3.2 s in the first 4.5 s. None had a violation. They took 22.1 to 22.9 cores with the cold start, and about 19.5 after 30 s; one with 12% steal took 25. The cold start needs more than the machine has,
+so savings of a fifth do not end the void. Untried: an acquiring link that refits for every fourth sample, and a smaller state for each source.
+`simulate` ran carrier's first 60 s at 2.9 times real time there.

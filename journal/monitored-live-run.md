@@ -24,3 +24,4 @@ All are `run`, on a busy machine unless stated.
 | The same on three network namespaces, with a power cut of 8 relays and their radios for 10 s | 8 alerts after 9.8 s. Four relays alerted again for 3 to 7 s after their return, which is not traced. The run was void for the machine's load |
 | Cost, side by side with a run without `--monitor-port`, unscraped | 6% more CPU time in the radio hosts, and 1% in the servers |
 | `plan` for nation.toml's inventory, on 8 cores | 52 s and 1.5 GB, so it ends within the warm-up |
+| carrier on a quiet machine, 65 s | A relay's crash gave one alert after 9.6 s. 50,989 series; Prometheus 0.26 GiB, `serve` 0.13 GiB; the page's data in 6 ms, at worst 42 ms. The run was void for its cold start |
