@@ -64,3 +64,8 @@ The tests of the probes, the ports, the migration and `pmc` also passed with lin
 
 A first version gave a G.8275.1 grandmaster a premise that the loader of `commissioning.json` took for damage. Only the live chain of `test_fleet_vendor_chain.py` showed it, and that `apply` restarted such a node for every edit.
 A longer variant of that test commissioned both links to ptp4l grandmasters and installed them with reloads, in 121 s.
+
+## Independent test
+
+`test_fleet_vendor_chain.py` timed out in 2 of 62 runs, both times with a true incident. Its ptp4l radio runs free on the host's clock, and the site node, on software timestamps, began 7 µs from that clock.
+The radio was then `out_of_phase` against the default of 1,500 ns. The test now gives it the budget of the other nodes; `test_fleet_third_party_status.py` tests the default against the lab's true time.

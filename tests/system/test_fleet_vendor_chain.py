@@ -23,7 +23,8 @@ declared = { max_asymmetry_ns = 1e6, floor_window_s = 10 }
 [settings.grandmaster]
 third_party = { authentication = false, timescale = "utc" }
 [settings.radio]
-third_party = { timescale = "utc" }
+# This ptp4l cannot steer the host's clock, so it differs from the site by the site's own error.
+third_party = { timescale = "utc", phase_budget_ns = 10_000_000 }
 """
 # STARTER starts the daemons, so that they end with the test.
 COMMAND = """mkdir -p $SYNCTREE_NODE && cd $SYNCTREE_NODE &&
