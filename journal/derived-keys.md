@@ -89,3 +89,24 @@ Each signed packet also compared its source with every allowed network in turn, 
 
 The surveys and their premises, the reports, the metrics endpoint and the former links are all stored by address. A radio without one needs a key that is bound to its identity for the first contact,
 and then some record of which address that identity may use, or any pool radio could sign as any other. That is a lease table in the relays, which the fleet tool would have to read and store.
+
+## Independent test
+
+On trees of nine real daemons (`run`), unless a row says otherwise.
+
+| Attempt | Result |
+|---|---|
+| An old `plan-link-keys.json`, or an old copy of the whole directory | **Broke**: `apply` reinstalled the stolen keys and exited with 0. See bugs/fleet-backup-undoes-revocation.md |
+| A lost `plan-link-keys.json` | **Broke**: `plan` and `keys` generated another root key and exited with 0. The same fix |
+| `--revoke-keys` for a row with a new address | **Broke**: only the new address was revoked, and the stolen radio stayed locked. Each former address of the name is now revoked too |
+| A new row at the address that another row left in an earlier, unapplied plan (no daemons) | **Broke**: it inherited the keys without the notice |
+| A node's `sa.cfg` copied into `configs/`, as the error message and the manual of 0.7.0 advised (no daemons) | **Broke**: a `KeyError`. It is now named |
+| Revoking one relay, both relays, both grandmasters or every node, in a tree, a ring and a chain | Held: exit status 0, and no loss of lock with commands of 0.1 s |
+| The same with `--jobs 1` and commands of 2 s | One parent: no loss. Both parents: their radios hold over until they are reloaded. An overlap would keep the stolen keys valid, so the manual says to use two runs |
+| A command that installs only the key file, or only the configuration, in a rotation, revocation, removal and migration | Held: exit status 1, except for the migration with the key file alone, which is complete |
+| Removing a radio while a paused one blocks a rotation | Held: it is shut out at once |
+| 16 kills of `plan`, 8 of them after the commit, and 6 full disks, with 5,000 rewritten files (no daemons) | Held: all old or all new after the next command |
+| Directories of 0.7.0, and of the last commit without link keys (no daemons) | Held: no configuration changes |
+| 50 variants of an inventory with `neighbors` (no daemons) | Held: none is misread |
+
+A new name at the same address, in one edit, still keeps the keys with a notice: the tool cannot tell it from a renaming.

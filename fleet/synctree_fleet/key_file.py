@@ -19,6 +19,9 @@ from .transaction import Transaction
 
 SA_FILE_PATH = f"configs/{SA_FILE_NAME}"
 KNOWN_KEYS_NAME = "plan-keys.json"
+RESTORE_ADVICE = (
+    "restore it from a backup or from a node without link keys, or write one with a new key ID"
+)
 
 
 def format_keys(keys: frozenset[Key]) -> str:
@@ -49,8 +52,7 @@ def read_key_file(path: Path) -> str:
         return path.read_text("utf-8-sig", errors="surrogateescape")
     except FileNotFoundError:
         raise InputError(
-            f"{path} is missing, and the configurations use its key; copy it from any node, or "
-            "write a new key file and install it on every node"
+            f"{path} is missing, and the configurations use its key; {RESTORE_ADVICE}"
         ) from None
 
 
@@ -150,10 +152,12 @@ def parse_key_file(directory: Path, text: str, earlier_lines: dict[Key, str]) ->
     lines = text.split("\n")
     line_indices, allows_mutable = parse_association(lines)
     try:
+        if re.search(r"(?im)^\s*\[link_association\]", text):
+            raise ValueError("it has the link keys of one node")
         keys = compute_fingerprints(text, 0).split()
     except ValueError as error:
         raise InputError(
-            f"{directory / SA_FILE_PATH} is not a valid key file ({error}); copy it from any node"
+            f"{directory / SA_FILE_PATH} is not a valid key file ({error}); {RESTORE_ADVICE}"
         ) from None
     key_lines = {key: lines[line_indices[get_key_id(key)]].strip() for key in keys}
     return KeyRing(
@@ -196,9 +200,16 @@ def revoke_link_keys(plan: Plan, ring: KeyRing) -> list[str]:
     nodes = [node for node in plan.list_affected_nodes() if not node.third_party]
     new_names = {node.address: node.name for node in nodes}
     names = ring.links.record_addresses(plan.former_names, new_names, plan.inventory)
-    for name in dict.fromkeys(plan.revoked_names):
-        ring.links.revoke_address(plan.inventory[name].address)
-    names = [name for name in names if name not in plan.revoked_names]
+    if ring.links.retired_names:
+        addresses = {node.address for node in plan.inventory.values() if node.role != "radio"}
+        ring.links.record_removed_peers(plan.state.removed_links, addresses)
+    # The device that a row had before can have another address.
+    owners = [*plan.former_names.items(), *ring.links.retired_names.items()]
+    addresses = {address for address, name in owners if name in plan.revoked_names}
+    addresses.update(plan.inventory[name].address for name in plan.revoked_names)
+    for address in sorted(addresses):
+        ring.links.revoke_address(address)
+    names = [name for name in names if plan.inventory[name].address not in addresses]
     if not names or not plan.classes.uses_derived_keys:
         return []
     return [

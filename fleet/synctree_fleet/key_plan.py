@@ -2,6 +2,7 @@
 
 import functools
 import os
+from collections.abc import Iterable
 
 from .classes import Table
 from .config_digest import (
@@ -10,6 +11,7 @@ from .config_digest import (
     hash_lines,
     list_selected_associations,
 )
+from .files import InputError
 from .inventory import Node
 from .key_file import (
     SA_FILE_PATH,
@@ -21,8 +23,9 @@ from .key_file import (
     select_active_key,
 )
 from .key_step import KeyState
-from .link_keys import get_key_id
+from .link_keys import LINK_KEYS_NAME, compute_revocation_id, get_key_id
 from .network_view import NetworkView
+from .text_format import format_names
 from .transaction import Transaction
 
 
@@ -50,6 +53,31 @@ class KeyPlan:
         if any(key in self.ring.links.root_secrets for text in key_texts for key in text.split()):
             return True
         return self.starts_migration and not any(map(view.is_released_daemon, view.inventory))
+
+    @functools.cached_property
+    def revocation_ids(self) -> set[int]:
+        return set(map(compute_revocation_id, self.ring.links.revocations))
+
+    def check_revocations(self, names: Iterable[str]) -> None:
+        """Raises InputError if the plan would undo a revocation that one of `names` runs with.
+
+        A root key that the server lacks is safe, because no revoked node has keys from it.
+        """
+        newer_names = [
+            name
+            for name in self.view.planned_clients.keys() & names
+            if (running := self.view.nodes.get(name)) and running.digest
+            if (revocation_id := running.measurement.get("revocation_id"))
+            if revocation_id not in self.revocation_ids
+            if self.ring.links.root_secrets
+            if self.ring.links.planned_key in running.digest.keys.split()
+        ]
+        if newer_names:
+            raise InputError(
+                f"{self.plan.directory / LINK_KEYS_NAME} lacks a revocation that is installed on "
+                f"{format_names(sorted(newer_names))}; restore the latest copy of the directory, "
+                "or run plan --rotate-key"
+            )
 
     def get_planned_keys(self, node: Node) -> KeyState:
         keys = self.shared_keys
@@ -83,7 +111,7 @@ class KeyPlan:
             addresses = {client.address for client in self.view.planned_clients[node.name]}
             networks = node.settings.get_value("server", "allowed_networks", [])
             lines += links.list_generation_lines(
-                addresses.union(extra_addresses, parents), networks
+                node.address, addresses.union(extra_addresses, parents), networks
             )
         return lines
 

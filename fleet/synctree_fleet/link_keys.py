@@ -4,12 +4,14 @@ A root key never leaves the plan directory. It derives each server's secret, whi
 of that server's clients; see src/ptp/wire/link_key_table.hpp and journal/derived-keys.md.
 """
 
+import hashlib
 import hmac
 import ipaddress
 import json
 import os
 import secrets
 import socket
+import zlib
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,6 +21,8 @@ from .inventory import parse_address
 from .transaction import Transaction
 
 LINK_KEYS_NAME = "plan-link-keys.json"
+# Not secret. It identifies the LINK_KEYS_NAME that was written with the rest of the directory.
+CHECKSUM_NAME = "plan-link-keys-checksum"
 LINK_KEYS_VERSION = 1
 # The IDs of shared keys start at 1, and a node has both kinds during its migration.
 FIRST_ROOT_KEY_ID = 1_000_001
@@ -38,6 +42,10 @@ def expand_key(secret: bytes, info: bytes) -> bytes:
     return hmac.digest(secret, info + b"\x01", "sha256")
 
 
+def compute_revocation_id(revocation: str) -> int:
+    return zlib.crc32(revocation.encode()) or 1
+
+
 @dataclass
 class LinkKeyRing:
     version: int = LINK_KEYS_VERSION
@@ -49,6 +57,10 @@ class LinkKeyRing:
     generations: dict[str, int] = field(default_factory=dict)
     # The last name at each address that has left the plan, until its generation is raised.
     retired_names: dict[str, str] = field(default_factory=dict)
+    # The sequence number of each "ADDRESS GENERATION" that a key file can have had.
+    revocations: dict[str, int] = field(default_factory=dict)
+    # By a server's address: the raised generation of each peer that has left the plan.
+    removed_peers: dict[str, dict[str, int]] = field(default_factory=dict)
 
     @property
     def planned_key(self) -> Key:
@@ -63,9 +75,18 @@ class LinkKeyRing:
             self.root_secrets[f"{key_id}:{fingerprint}"] = secret.hex()
             self.shared_key = shared_key
 
+    def get_planned_generation(self, address: str) -> int:
+        return self.generations.get(address, 0) + (address in self.retired_names)
+
+    def record_revocation(self, address: str) -> None:
+        self.revocations[f"{address} {self.generations.get(address, 0) + 1}"] = len(
+            self.revocations
+        )
+
     def revoke_address(self, address: str) -> None:
+        if not self.retired_names.pop(address, None):
+            self.record_revocation(address)
         self.generations[address] = self.generations.get(address, 0) + 1
-        self.retired_names.pop(address, None)
 
     def encode_node(self, address: str) -> bytes:
         if ":" in address:
@@ -97,7 +118,9 @@ class LinkKeyRing:
         for parent in parent_addresses:
             yield f"peer {parent} HEX:{self.derive_client_key(key, parent, address).hex()}"
 
-    def list_generation_lines(self, peer_addresses: set[str], networks: list[str]) -> list[str]:
+    def list_generation_lines(
+        self, server_address: str, peer_addresses: set[str], networks: list[str]
+    ) -> list[str]:
         """For a server that accepts `peer_addresses`, and any address in `networks`."""
         generations = {
             address: self.generations[address]
@@ -107,21 +130,40 @@ class LinkKeyRing:
         for address in (self.generations | self.retired_names) if prefixes else ():
             host = ipaddress.ip_address(address)
             if address not in peer_addresses and any(host in prefix for prefix in prefixes):
-                is_retired = address in self.retired_names
-                generations[address] = self.generations.get(address, 0) + is_retired
-        return [f"generation {address} {generations[address]}" for address in sorted(generations)]
+                generations[address] = self.get_planned_generation(address)
+        revocations = [f"{address} {generations[address]}" for address in sorted(generations)]
+        lines = [f"generation {revocation}" for revocation in revocations]
+        revocations.append(f"{server_address} {self.generations.get(server_address, 0)}")
+        for address, generation in self.removed_peers.get(server_address, {}).items():
+            if generation <= self.get_planned_generation(address):
+                revocations.append(f"{address} {generation}")
+        if revocations := [item for item in revocations if item in self.revocations]:
+            latest_revocation = max(revocations, key=self.revocations.__getitem__)
+            lines.append(f"revocation_id {compute_revocation_id(latest_revocation)}")
+        return lines
 
     def record_addresses(
         self, old_names: dict[str, str], names: dict[str, str], planned_names: Collection[str]
     ) -> list[str]:
         """Compares two plans' names by address. Returns the nodes that inherit another's keys."""
-        for address in self.retired_names.keys() & names.keys():
-            if self.retired_names.pop(address) not in planned_names:
+        owners = old_names.copy()
+        for address in sorted(self.retired_names.keys() & names.keys()):
+            if self.retired_names[address] in planned_names:
+                owners[address] = self.retired_names.pop(address)
+            else:
                 self.revoke_address(address)
-        self.retired_names |= {
-            address: name for address, name in old_names.items() if address not in names
-        }
-        return [name for address, name in names.items() if old_names.get(address, name) != name]
+        for address in sorted(old_names.keys() - names.keys()):
+            self.retired_names[address] = old_names[address]
+            self.record_revocation(address)
+        return [name for address, name in names.items() if owners.get(address, name) != name]
+
+    def record_removed_peers(self, link_keys: Iterable[str], server_addresses: set[str]) -> None:
+        """`link_keys` are results of `make_address_key`."""
+        for addresses in map(str.split, sorted(link_keys)):
+            for address, server_address in (addresses, addresses[::-1]):
+                if address in self.retired_names and server_address in server_addresses:
+                    peers = self.removed_peers.setdefault(server_address, {})
+                    peers[address] = self.get_planned_generation(address)
 
     def revoke_retired_addresses(self, used_addresses: set[str]) -> None:
         for address in sorted(self.retired_names.keys() - used_addresses):
@@ -130,7 +172,16 @@ class LinkKeyRing:
     def remove_earlier_keys(self) -> None:
         self.root_secrets = dict(list(self.root_secrets.items())[-1:])
 
+    def compute_checksum(self) -> bytes:
+        """Covers what only `plan` changes, so a backup from before an `apply` still matches."""
+        addresses = self.generations | self.retired_names
+        generations = {address: self.get_planned_generation(address) for address in addresses}
+        text = json.dumps([list(self.root_secrets)[-1:], generations], sort_keys=True)
+        return hashlib.sha256(text.encode()).hexdigest().encode()
+
     def write_file(self, transaction: Transaction) -> None:
+        if self.root_secrets:
+            transaction.write_file(CHECKSUM_NAME, self.compute_checksum().decode() + "\n")
         transaction.write_file(LINK_KEYS_NAME, json.dumps(vars(self)) + "\n", mode=0o600)
 
 
@@ -143,12 +194,14 @@ def validate_ring(ring: LinkKeyRing) -> None:
             raise ValueError("a root key is invalid")
     if not all(type(value) is int and 0 < value < 2**31 for value in ring.generations.values()):
         raise ValueError("a generation is invalid")
+    tables = [ring.revocations, *ring.removed_peers.values()]
+    if not all(type(value) is int for table in tables for value in table.values()):
+        raise ValueError("a revocation is invalid")
     for address in ring.generations | ring.retired_names:
         parse_address(address)
 
 
-def load_link_keys(directory: Path) -> LinkKeyRing:
-    path = directory / LINK_KEYS_NAME
+def read_link_keys(path: Path) -> LinkKeyRing:
     if not os.path.lexists(path):
         return LinkKeyRing()
     try:
@@ -159,3 +212,19 @@ def load_link_keys(directory: Path) -> LinkKeyRing:
         return ring
     except (ValueError, TypeError, AttributeError, LookupError):
         raise InputError(f"{path}: the file is damaged; restore it from a backup") from None
+
+
+def load_link_keys(directory: Path) -> LinkKeyRing:
+    path, checksum_path = directory / LINK_KEYS_NAME, directory / CHECKSUM_NAME
+    ring = read_link_keys(path)
+    if checksum_path.exists() and checksum_path.read_bytes().strip() != ring.compute_checksum():
+        if ring.root_secrets:
+            raise InputError(
+                f"{path} is not the latest copy, and may lack a revocation; restore that, or "
+                f"delete {CHECKSUM_NAME} and run plan --rotate-key"
+            )
+        raise InputError(
+            f"{path} is missing; restore it from a backup, or delete {CHECKSUM_NAME} and install "
+            "the output of synctree-fleet keys on every node"
+        )
+    return ring

@@ -74,6 +74,7 @@ class Rollout:
         if names:
             self.view.update_nodes(names, *self.reader.read_nodes(names, min_time_s))
             self.read_times_s |= dict.fromkeys(names, time.time())
+            self.selector.key_plan.check_revocations(names)
         for running in filter(None, map(self.view.nodes.get, names)):
             self.restore_link_options(running)
 

@@ -31,6 +31,7 @@ NODE_METRICS = {
     "role": "synctree_info",
     "reference_active": "synctree_local_reference_active",
     "key_id": "synctree_active_key_id",
+    "revocation_id": "synctree_revocation_id",
     "authentication": "synctree_authentication_info",
 }
 LINK_METRICS = {

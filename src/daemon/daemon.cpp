@@ -20,6 +20,7 @@
 #include "daemon/recall_request.hpp"
 #include "daemon/service_manager.hpp"
 #include "linux/posix_clock.hpp"
+#include "ptp/wire/link_keys.hpp"
 
 namespace synctree {
 namespace {
@@ -252,6 +253,8 @@ Json Daemon::get_status() {
   const std::optional<AuthenticationConfig>& keys = config_.node.port.authentication;
   status["authentication"] = !keys ? "off" : keys->enforce ? "enforced" : "permissive";
   status["active_key_id"] = keys ? Json(keys->active_key_id) : Json();
+  const LinkKeys* links = keys ? keys->association.link_keys.get() : nullptr;
+  status["revocation_id"] = links && links->revocation_id ? Json(links->revocation_id) : Json();
   status["system_clock"] = encode_system_clocks(measure_system_clock(runtime_));
   status["ethernet_ports"] = encode_ethernet_ports(node_status.ethernet_ports);
   status["monitor"] = client_reporter_.encode_summary();

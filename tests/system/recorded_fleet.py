@@ -155,6 +155,8 @@ class RecordedFleet:
         if authentication := config.get("authentication"):
             yield "synctree_active_key_id", "", self.get_active_key_id(name)
             mode = "enforced" if authentication.get("enforce", True) else "permissive"
+        for revocation_id in re.findall(r"revocation_id (.*)", self.get_key_text(name)):
+            yield "synctree_revocation_id", "", revocation_id
         yield "synctree_authentication_info", f',authentication="{mode}"', 1
         limits = config["network"] | config["oscillator"] | config.get("reference", {})
         if not parents:

@@ -168,9 +168,10 @@ def test_key_that_would_disconnect_the_nodes_is_not_installed(fleet, cause, is_s
         fleet.install_shared_key()
     if cause == "lost_key":
         fleet.run_plan(INVENTORY, "", "--rotate-key")
-        (
-            fleet.directory / "plan" / ("plan-keys.json" if is_shared else "plan-link-keys.json")
-        ).unlink()
+        for path in fleet.directory.glob(
+            "plan/plan-keys*" if is_shared else "plan/plan-link-keys*"
+        ):
+            path.unlink()
     else:
         shutil.rmtree(fleet.directory / "plan")
         fleet.run_plan(INVENTORY)

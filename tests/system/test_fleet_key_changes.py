@@ -1,10 +1,13 @@
 """The changes of a plan that revoke or keep a node's link keys, on a recorded fleet."""
 
+import shutil
+
 import pytest
 
 from fleet_commands import HEADER, SYNCTREE_FLEET, read_config, run_plan
 from harness import SYNCTREECTL, run_command
 from recorded_fleet import RecordedFleet
+from synctree_fleet.files import InputError
 
 INVENTORY = f"""{HEADER},neighbors
 gm-a,grandmaster,192.0.2.1,,gnss,
@@ -44,6 +47,74 @@ def test_renamed_node_keeps_its_keys_with_a_notice(fleet):
     output = fleet.run_plan(INVENTORY.replace("radio,radio", "new,radio"))
     assert "keys stay valid at the address of new" in output
     assert format_key_file(fleet, "new") == fleet.key_texts["radio"]
+
+
+@pytest.mark.parametrize("has_earlier_plan", [False, True])
+def test_revocation_covers_the_former_address_of_a_row(fleet, has_earlier_plan):
+    inventory = INVENTORY.replace("2.5,", "2.9,")
+    if has_earlier_plan:
+        fleet.run_plan(inventory)
+    fleet.run_plan(inventory, "", "--revoke-keys=radio")
+    fleet.down_nodes = ["radio"]
+    assert fleet.apply_plan()[0] > 0
+    assert all("generation 192.0.2.5 1" in fleet.key_texts[name] for name in ("east", "west"))
+
+
+def test_node_at_the_former_address_of_a_moved_one_gets_a_notice(fleet):
+    fleet.run_plan(inventory := INVENTORY.replace("2.5,", "2.9,"))
+    output = fleet.run_plan(f"{inventory}new,radio,192.0.2.5,east west,tcxo,access")
+    assert "keys stay valid at the address of new" in output
+
+
+@pytest.mark.parametrize("change", ["lost", "revoked", "removed"])
+def test_lost_or_outdated_root_key_file_is_refused(fleet, change):
+    path = fleet.directory / "plan/plan-link-keys.json"
+    old_text = path.read_text()
+    options = ["--revoke-keys=radio"] if change == "revoked" else []
+    fleet.run_plan(WITHOUT_RADIO if change == "removed" else INVENTORY, "", *options)
+    latest_text = path.read_text()
+    assert fleet.apply_plan()[0] == 0
+    path.unlink()
+    if change != "lost":
+        path.write_text(old_text)
+    cause = "is missing" if change == "lost" else "is not the latest copy"
+    assert cause in run_plan(fleet.directory, INVENTORY, "", 2).stderr
+    result = run_command(SYNCTREE_FLEET, "keys", path.parent, "other", expected_status=2)
+    assert cause in result.stderr
+    with pytest.raises(InputError, match=cause):
+        fleet.apply_plan()
+    path.write_text(latest_text)
+    assert fleet.apply_plan()[0] == 0 and fleet.steps == []
+
+
+@pytest.mark.parametrize("name", ["radio", "east", "gm-a", None])
+def test_restored_directory_undoes_no_revocation(fleet, name):
+    fleet.run_plan(INVENTORY, "", "--revoke-keys=other")
+    shutil.copytree(fleet.directory / "plan", fleet.directory / "backup")
+    if name:
+        fleet.run_plan(INVENTORY, "", f"--revoke-keys={name}")
+    else:
+        fleet.run_plan(WITHOUT_RADIO)
+    assert fleet.apply_plan()[0] == 0
+    shutil.copytree(fleet.directory / "backup", fleet.directory / "plan", dirs_exist_ok=True)
+    # The number of revocations is the same again.
+    fleet.run_plan(INVENTORY, "", "--revoke-keys=west")
+    with pytest.raises(InputError, match="lacks a revocation that is installed on east"):
+        fleet.apply_plan()
+    assert fleet.steps == []
+    fleet.run_plan(INVENTORY, "", "--rotate-key")
+    assert fleet.apply_plan()[0] == 0
+    assert all(fleet.list_key_ids(item) == [1_000_002] for item in fleet.configs)
+
+
+def test_removal_that_is_undone_during_its_apply_is_no_missing_revocation(fleet):
+    classes = '[settings.relay]\nserver.allowed_networks = ["192.0.2.0/24"]'
+    fleet.run_plan(INVENTORY.replace("2.5,", "2.9,").replace("9,east west", "9,east"), classes)
+    fleet.down_nodes = ["radio"]
+    assert fleet.apply_plan()[0] > 0
+    fleet.down_nodes = []
+    fleet.run_plan(INVENTORY, classes)
+    assert fleet.apply_plan()[0] == 0
 
 
 def test_replaced_relay_keeps_its_keys_while_a_radio_needs_it(fleet):
@@ -88,6 +159,11 @@ def test_damaged_root_key_is_not_replaced(fleet, text):
     path.write_text(text)
     assert "restore it from a backup" in run_plan(fleet.directory, INVENTORY, "", 2).stderr
     assert path.read_text() == text
+
+
+def test_key_file_of_a_node_does_not_replace_the_shared_keys(fleet):
+    (fleet.directory / "plan/configs/sa.cfg").write_text(fleet.key_texts["east"])
+    assert "it has the link keys of one node" in run_plan(fleet.directory, INVENTORY, "", 2).stderr
 
 
 def test_either_row_names_a_pair_of_neighbors(fleet):

@@ -230,3 +230,14 @@ def test_radio_without_its_current_keys_gets_no_time_and_stores_no_report(fleet,
     assert fleet.list_conditions("radio-a") == {"no_response"}
     assert fleet.addresses["radio-b"] in fleet.fetch_report_ages_ms("east")
     assert fleet.count_holdovers("radio-b") == 0
+
+
+def test_directory_from_before_a_revocation_changes_no_daemon(fleet):
+    directory = fleet.directory / "plan"
+    fleet.apply_plan()
+    shutil.copytree(directory, fleet.directory / "backup")
+    fleet.run_plan(PARENTS, "--revoke-keys", "radio-a")
+    fleet.apply_plan()
+    shutil.copytree(fleet.directory / "backup", directory, dirs_exist_ok=True)
+    result = run_command(SYNCTREE_FLEET, "apply", directory, "--command=false", expected_status=2)
+    assert "lacks a revocation that is installed on east, west" in result.stderr

@@ -122,6 +122,7 @@ TEST(LinkKeys, FileErrorNamesTheLineAndCause) {
       {key + "peer host" + secret, "5: the address must be a numeric IPv4 or IPv6 address"},
       {key + "peer ::1" + secret + "peer ::1" + secret, "6: a link_key must have at most one peer"},
       {key + "generation ::1 -1", "5: generation must be an integer from 0 to 4294967295"},
+      {key + "revocation_id 0", "5: revocation_id must be an integer from 1 to 4294967295"},
       {key + "peer ::1", "5: expected \"active_key_id ID\""},
   };
   for (const auto& test_case : cases) {

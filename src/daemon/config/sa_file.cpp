@@ -107,6 +107,8 @@ class SaFileParser {
     };
     if (matches("active_key_id", 1)) {
       links_->active_key_id = read_integer(tokens[1], "active_key_id", 1, UINT32_MAX);
+    } else if (matches("revocation_id", 1)) {
+      links_->revocation_id = read_integer(tokens[1], "revocation_id", 1, UINT32_MAX);
     } else if (matches("link_key", 2)) {
       const std::uint32_t key_id = read_new_key_id(tokens[1]);
       if (tokens[2].size() != kFingerprintLength || !parse_integer<std::uint32_t>(tokens[2], 16))
@@ -127,7 +129,7 @@ class SaFileParser {
         throw_error("an address must have at most one generation line");
     } else {
       throw_error(R"(expected "active_key_id ID", "link_key ID FINGERPRINT", "server VALUE", )"
-                  R"("peer ADDRESS VALUE" or "generation ADDRESS N")");
+                  R"("peer ADDRESS VALUE", "generation ADDRESS N" or "revocation_id ID")");
     }
   }
 

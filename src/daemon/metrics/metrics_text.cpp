@@ -64,6 +64,8 @@ constexpr auto kNodeMetrics = std::to_array<MetricDefinition>({
     {"unsigned_packets_total", "/counters/unsigned_count",
      "Unsigned packets accepted because authentication is permissive."},
     {"active_key_id", "/active_key_id", "The key that signs; absent without authentication."},
+    {"revocation_id", "/revocation_id",
+     "The latest revocation in the key file; absent without one."},
     {"replayed_packets_total", "/counters/replay_count", "Replayed packets dropped."},
     {"grants_total", "/counters/grant_count", "Unicast requests granted."},
     {"denials_total", "/counters/denial_count", "Unicast requests denied."},

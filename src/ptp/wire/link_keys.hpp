@@ -23,6 +23,8 @@ struct LinkKeys {
   std::vector<LinkKey> keys;
   /// An input of the derivation, 0 by default. Raising it revokes the keys of that address.
   std::map<IpAddress, std::uint32_t> client_generations;
+  /// Identifies the latest of those revocations to synctree-fleet. The daemon only exports it.
+  std::uint32_t revocation_id = 0;
   std::uint32_t active_key_id = 0;  ///< A member of `keys`, or a shared key of the association.
   std::string text;                 ///< The section's tokens, for the configuration's digest.
 };
