@@ -7,14 +7,21 @@ groups:
       # fires within 15 s.
       - alert: SynctreeIncident
         expr: >-
-          max by (node) (synctree_fleet_incident_radios{severity="critical"})
+          max by (node) (synctree_fleet_incident_radios{severity="critical", cause!="outage"})
           and on (node) (synctree_fleet_confirmed_failure
-          or synctree_fleet_incident_radios{severity="critical"} offset 5s
-          and on (node) synctree_fleet_incident_radios{severity="critical"} offset 10s)
+          or synctree_fleet_incident_radios{severity="critical", cause!="outage"} offset 5s
+          and on (node) synctree_fleet_incident_radios{severity="critical", cause!="outage"} offset 10s)
         for: 5s
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} is the cause of an incident; {{ $value }} radios are not locked"
+      # A separate alert, because the node that names the region may have one firing already.
+      - alert: SynctreeOutage
+        expr: max by (node) (synctree_fleet_incident_radios{cause="outage"})
+        for: 5s
+        labels: { severity: critical }
+        annotations:
+          summary: "The region of {{ $labels.node }} is down or starting; {{ $value }} radios are not locked"
       - alert: SynctreeLinkUnusable
         expr: max by (node) (synctree_fleet_incident_radios{cause="source_unusable"})
         for: 15m

@@ -104,3 +104,16 @@ These held, on real daemons unless stated:
 
 With mocks, 700 of 1,000 relays and 4,271 of 8,000 radios hung. No hung node was shown as locked. A refresh took 9 s and then 6 s, and each found 512 more radios
 `down`; the others stayed `unmonitored` meanwhile. A relay that is really overloaded was not run.
+
+## A regional power cut
+
+The [live run of 300,000 radios](nation-live.md) paged 1,331 times for one power cut, and 3,800 times more after it. A dead node was a symptom only if all of its parents were dead, and these have standbys in other regions.
+
+| Option | Result |
+|---|---|
+| A dead node is a symptom of any dead parent | Rejected: it hides the second of two separate failures |
+| One alert in place of all, above a count of incidents | Rejected: 300,000 radios always have that many dead ones, so no new failure would page. A count of new incidents only delays the storm |
+| A connected region of dead, free-running or returning nodes with over 10 incidents is one `outage` | Chosen |
+
+On 49 real daemons (`run`), a cut of 13 relays and 30 radios is now one incident and one alert. That run also showed why relays paged again after their return:
+Prometheus's last scrape still said down. A server that answers `serve` again now has no state until its next scrape, for at most 30 s. Neither change has run at full size.

@@ -6,14 +6,17 @@ from dataclasses import dataclass, field
 
 from .analysis import group_radios
 from .inventory import index_clients
+from .outages import find_outage_regions
 from .phase_faults import format_microseconds
 from .plan import Plan
 from .routing import Router
 from .snapshot import HEALTHY_STATES, NodeState, Snapshot
-from .text_format import format_count
+from .text_format import format_count, format_names
 
 # A parent passes these conditions on from above, and its own scrape may not show that yet.
 UPSTREAM_CONDITIONS = ("stale_chain", "reference_lost", "grandmaster_holdover")
+# More incidents than this in one connected region become one outage.
+MAX_REGION_INCIDENT_COUNT = 10
 
 
 @dataclass
@@ -214,6 +217,33 @@ class IncidentFinder:
             result.append(incident)
         return result
 
+    def merge_outages(
+        self, incidents: list[Incident], snapshot: Snapshot, impairments: dict[str, Incident]
+    ) -> list[Incident]:
+        """`incidents` has the highest servers first, and the first of a region names its outage."""
+        causes = {name: incident.cause for name, incident in impairments.items()}
+        regions = list(find_outage_regions(self.inventory, snapshot, causes))
+        region_indices = {name: index for index, region in enumerate(regions) for name in region}
+        groups: dict[int | None, list[Incident]] = defaultdict(list)
+        for incident in incidents:
+            groups[region_indices.get(incident.node)].append(incident)
+        result = []
+        for index, items in groups.items():
+            if index is None or len(items) <= MAX_REGION_INCIDENT_COUNT:
+                result += items
+                continue
+            relays = sorted(name for name in regions[index] if self.inventory[name].role == "relay")
+            summary = (
+                f"is in a region that is down or starting: {format_count(len(relays), 'relay')}"
+                f", {format_names(relays)}"
+            )
+            unlocked = sorted({name for item in items for name in item.unlocked_radios})
+            degraded = sorted({name for item in items for name in item.degraded_radios})
+            result.append(
+                Incident(items[0].node, "outage", summary, "critical", unlocked, degraded)
+            )
+        return result
+
     def find_incidents(self, snapshot: Snapshot) -> list[Incident]:
         """The incident with the most unlocked radios comes first."""
         nodes = {name: node for name, node in snapshot.items() if not node.is_faultless}
@@ -233,6 +263,7 @@ class IncidentFinder:
                 explained_names |= members
                 self.list_radios(impairments[name], members, snapshot)
                 incidents.append(impairments[name])
+        incidents = self.merge_outages(incidents, snapshot, impairments)
         incidents = self.merge_third_party_incidents(incidents, snapshot)
         incidents += self.find_warnings(nodes, impairments)
         incidents += self.find_local_faults(nodes)

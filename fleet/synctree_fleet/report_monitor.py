@@ -36,6 +36,8 @@ REQUEST_TIMEOUT_S = 2.5
 TABLE_TIMEOUT_S = 1.5
 MIN_SCRAPE_INTERVAL_S = 4
 MAX_SCRAPE_AGE_S = 120
+# Prometheus may show a server as down for this long after its return.
+MAX_RETURN_LAG_S = 30
 MAX_TEMPLATE_COUNT = 1 << 18
 UNPLANNED_SOURCE = "an address outside the inventory"
 STATE_PATTERN = compile_sample_pattern(
@@ -69,6 +71,7 @@ class ReportMonitor:
         self.scrapes: dict[str, tuple[float, NodeState]] = {}
         # For each server that has ever answered: when it stopped, or infinity.
         self.failure_times_s: dict[str, float] = {}
+        self.return_times_s: dict[str, float] = {}
 
     def select_rows(
         self, tables: dict[str, ReportTable]
@@ -243,7 +246,12 @@ class ReportMonitor:
         time_s = time.time()
         for name in self.daemon_names:
             if name in answered_names:
+                if self.failure_times_s.get(name, math.inf) < math.inf:
+                    self.return_times_s[name] = time_s
                 self.failure_times_s[name] = math.inf
+                is_returning = time_s - self.return_times_s.get(name, -math.inf) < MAX_RETURN_LAG_S
+                if is_returning and snapshot[name].state == "down":
+                    snapshot[name] = NodeState("unmonitored", was_recently_impaired=True)
             elif snapshot[name].state == "down" or (
                 name in self.failure_times_s
                 and scrape_times_s.get(name, 0) < self.failure_times_s[name]

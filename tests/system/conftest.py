@@ -1,5 +1,6 @@
 """Fixtures that the system tests share."""
 
+import sys
 import tempfile
 from pathlib import Path
 
@@ -7,6 +8,8 @@ import pytest
 
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, Network
 from veth_host import VethHost
+
+sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
 
 
 def pytest_collection_modifyitems(items):

@@ -5,20 +5,17 @@ import functools
 import json
 import re
 import subprocess
-import sys
 import tempfile
 import time
 import tomllib
 
 from fleet_commands import SAMPLE_TEXT, SYNCTREE_FLEET, read_config, read_plan, run_plan
-from harness import BUILD_DIRECTORY, allocate_address, run_command, wait_until
+from harness import allocate_address, run_command, wait_until
 from monitoring import fetch_http
-
-sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
-from synctree_fleet import config_digest, key_file, plan, rollout, scrape_reader  # noqa: E402
-from synctree_fleet.network_view import NetworkView  # noqa: E402
-from synctree_fleet.running_fleet import parse_node  # noqa: E402
-from synctree_fleet.step import StepSelector  # noqa: E402
+from synctree_fleet import config_digest, key_file, plan, rollout, scrape_reader
+from synctree_fleet.network_view import NetworkView
+from synctree_fleet.running_fleet import parse_node
+from synctree_fleet.step import StepSelector
 
 PROMETHEUS_PORT, PAGE_PORT = 19090, 19320
 # The scrapes continue into the future, so they stay recent however long a test takes.

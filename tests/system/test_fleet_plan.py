@@ -2,17 +2,14 @@
 
 import csv
 import random
-import sys
 import tomllib
 
 import pytest
 
 from fleet_commands import HEADER, SAMPLE_TEXT, read_config, read_plan, run_plan
-from harness import BUILD_DIRECTORY, SYNCTREE_LAB, SYNCTREECTL, run_command
+from harness import SYNCTREE_LAB, SYNCTREECTL, run_command
 from lab_commands import read_report
-
-sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
-from synctree_fleet import config_text  # noqa: E402
+from synctree_fleet import config_text
 
 
 def format_inventory(parents_by_name, links=None, max_clients=""):

@@ -1,17 +1,13 @@
 """The incident `out_of_phase` in rings, where the relays below a fault inherit its error."""
 
 import random
-import sys
 
 import pytest
 
 from fleet_commands import HEADER, run_plan
-from harness import BUILD_DIRECTORY
-
-sys.path.insert(0, str(BUILD_DIRECTORY / "lib/synctree"))
-from synctree_fleet.phase_faults import PhaseAnalyzer  # noqa: E402
-from synctree_fleet.plan import load_plan  # noqa: E402
-from synctree_fleet.snapshot import NodeState  # noqa: E402
+from synctree_fleet.phase_faults import PhaseAnalyzer
+from synctree_fleet.plan import load_plan
+from synctree_fleet.snapshot import NodeState
 
 RING_SIZE = 6
 

@@ -15,7 +15,7 @@ sys.path.insert(0, str(SOURCE_DIRECTORY / "bench/fleet"))
 from mock_reports import encode_row  # noqa: E402
 from mock_servers import MockFleet  # noqa: E402
 from synctree_fleet.incidents import IncidentFinder  # noqa: E402
-from synctree_fleet.report_monitor import ReportMonitor  # noqa: E402
+from synctree_fleet.report_monitor import MAX_RETURN_LAG_S, ReportMonitor  # noqa: E402
 from synctree_fleet.report_reader import ReportReader  # noqa: E402
 from synctree_fleet.snapshot import UNMONITORED, NodeState  # noqa: E402
 from synctree_fleet.status import FleetStatus  # noqa: E402
@@ -122,6 +122,21 @@ def test_failed_relay_is_confirmed_before_prometheus_notices_it(fleet):
     fleet.failed_names = {"core-c", "edge-2"}
     assert [item[:2] for item in list_incidents(fleet)] == [("core-c", "down")]
     assert 'confirmed_failure{node="core-c"} 1\n#' in fetch_status(fleet).format_metrics(0)
+
+
+def test_returned_relay_is_not_down_until_prometheus_could_have_scraped_it(fleet):
+    def fetch_state():
+        fleet.update_nodes(fleet.inventory)
+        snapshot = dict.fromkeys(fleet.inventory, UNMONITORED) | {"core-c": NodeState("down")}
+        fleet.monitor.complete_snapshot(snapshot, {})
+        return snapshot["core-c"].state
+
+    fleet.failed_names = {"core-c"}
+    assert fetch_state() == "down"
+    fleet.failed_names = set()
+    assert fetch_state() == "unmonitored"
+    fleet.monitor.return_times_s["core-c"] -= MAX_RETURN_LAG_S
+    assert fetch_state() == "down"
 
 
 def test_old_report_is_stale_and_an_alarm_is_counted(fleet):

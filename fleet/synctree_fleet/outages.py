@@ -1,0 +1,41 @@
+"""Finds the regions whose nodes are down or starting together, as in a power cut."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+
+from .inventory import Inventory
+from .snapshot import Snapshot
+
+
+def find_outage_regions(
+    inventory: Inventory, snapshot: Snapshot, causes: Mapping[str, str]
+) -> Iterator[set[str]]:
+    """Yields each connected set of nodes that are down, free-running or `recovering`.
+
+    `causes` has the cause of each impaired node. A grandmaster is in no set, because its failure
+    concerns the whole network.
+    """
+    states = {
+        name: cause if cause == "recovering" else snapshot[name].state
+        for name, cause in causes.items()
+        if inventory[name].role != "grandmaster"
+    }
+    states = {
+        name: state
+        for name, state in states.items()
+        if state in ("down", "free-running", "recovering")
+    }
+    neighbors = defaultdict(list)
+    for name, state in states.items():
+        for parent in inventory[name].parents:
+            # A running node below a dead parent has a fault of its own if it has another parent.
+            if parent in states and (state, states[parent]) != ("free-running", "down"):
+                neighbors[name].append(parent)
+                neighbors[parent].append(name)
+    while neighbors:
+        name, stack = neighbors.popitem()
+        region = {name}
+        while stack:
+            region.add(name := stack.pop())
+            stack += neighbors.pop(name, ())
+        yield region
