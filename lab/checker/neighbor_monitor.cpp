@@ -20,9 +20,9 @@ constexpr Duration kMaxReadGap = 250ms;
 /// Judges what one radio has published about one neighbour.
 class PairCheck {
  public:
-  PairCheck(const Scenario& scenario, NodeIndex node, NodeIndex neighbor,
+  PairCheck(const NetworkHistory& history, NodeIndex node, NodeIndex neighbor,
             const NeighborMonitor& neighbor_monitor)
-      : scenario_(scenario), node_(node), neighbor_(neighbor), other_(neighbor_monitor) {}
+      : history_(history), node_(node), neighbor_(neighbor), other_(neighbor_monitor) {}
 
   /// Call in time order. Appends the bound of a read after the warm-up to `bounds_ns`.
   void check_read(const ClockRead& own, const NeighborRead& read, Metrics& metrics,
@@ -35,15 +35,18 @@ class PairCheck {
     if (before.epoch_index != after.epoch_index || after.time - before.time > kMaxReadGap) return;
 
     const Interval published_ns{read.low_ns, read.high_ns};
-    const bool has_bound = std::isfinite(read.high_ns) && !is_of_earlier_epoch(own, read, before);
+    const ScenarioTime commit_time = own.time - from_seconds(read.commitment_age_s);
+    const bool has_bound = std::isfinite(read.high_ns) && !is_of_earlier_epoch(commit_time, before);
     const Interval true_offset_ns = Interval{before.error_ns, before.error_ns}
                                         .compute_hull({after.error_ns, after.error_ns})
                                         .shift(-own.error_ns);
     if (has_bound && !published_ns.overlaps(true_offset_ns)) {
-      failures_.record_failure(Promise::kRelativeBound, own.time,
-                               "{} is {:.0f} ns ahead, published as {:.1f} to {:.1f} ns",
-                               get_node_name(scenario_, neighbor_), true_offset_ns.get_midpoint(),
-                               published_ns.low, published_ns.high);
+      const bool has_false_limit = contains(history_.get_node(neighbor_).false_limit, commit_time);
+      FailureLog& log = has_false_limit ? false_limit_failures_ : failures_;
+      log.record_failure(Promise::kRelativeBound, own.time,
+                         "{} is {:.0f} ns ahead, published as {:.1f} to {:.1f} ns",
+                         get_node_name(scenario_, neighbor_), true_offset_ns.get_midpoint(),
+                         published_ns.low, published_ns.high);
     }
     if (own.time < scenario_.warmup) return;
     const double bound_ns = has_bound ? published_ns.get_magnitude()
@@ -56,24 +59,36 @@ class PairCheck {
     update_maximum(metrics.max_relative_error_ns, Extremum{std::abs(error_ns), node_, own.time});
   }
 
-  [[nodiscard]] const std::vector<Failure>& get_failures() const {
-    return failures_.get_failures();
+  void add_failures(CheckResult& result) const {
+    for (Failure failure : false_limit_failures_.get_failures()) {
+      failure.excused = true;
+      add_failure(failure, result);
+    }
+    if (failures_.get_failures().empty()) return;
+    // The excuse of `traceability` is that of `bound` without the false limits.
+    const SpanSet excused = Excuses(history_, node_).get_excused_spans(Promise::kBound) +
+                            Excuses(history_, neighbor_).get_excused_spans(Promise::kTraceability);
+    for (Failure failure : failures_.get_failures()) {
+      failure.excused = contains(excused, failure.time);
+      add_failure(failure, result);
+    }
   }
 
  private:
-  /// Returns whether the commitment of `read` precedes the epoch of the neighbour's read `current`.
-  [[nodiscard]] bool is_of_earlier_epoch(const ClockRead& own, const NeighborRead& read,
-                                         const ClockRead& current) const {
-    const ScenarioTime commit_time = own.time - from_seconds(read.commitment_age_s);
+  /// Returns whether `commit_time` precedes the epoch of the neighbour's read `current`.
+  [[nodiscard]] bool is_of_earlier_epoch(ScenarioTime commit_time, const ClockRead& current) const {
     return current.epoch_index > 0 && commit_time < other_.get_epoch_starts()[current.epoch_index];
   }
 
-  const Scenario& scenario_;
+  const NetworkHistory& history_;
+  const Scenario& scenario_ = history_.get_scenario();
   NodeIndex node_;
   NodeIndex neighbor_;
   const NeighborMonitor& other_;
   std::size_t next_index_ = 0;
   FailureLog failures_{scenario_, node_};
+  /// Of the commitments that the neighbour made under a false limit. No later edit can recall one.
+  FailureLog false_limit_failures_{scenario_, node_};
 };
 
 }  // namespace
@@ -109,18 +124,12 @@ void check_neighbor_pairs(const NetworkHistory& history, std::span<const NodeMon
     const std::vector<ClockRead>& reads = monitor.neighbors.get_clock_reads();
     for (std::size_t neighbor_index = 0; neighbor_index < neighbors.size(); ++neighbor_index) {
       const NodeIndex neighbor = neighbors[neighbor_index];
-      PairCheck check(scenario, monitor.node, neighbor, monitors[neighbor].neighbors);
+      PairCheck check(history, monitor.node, neighbor, monitors[neighbor].neighbors);
       for (std::size_t index = 0; index < reads.size(); ++index) {
         check.check_read(reads[index], monitor.neighbors.get_neighbor_read(index, neighbor_index),
                          result.metrics, bounds_ns);
       }
-      if (check.get_failures().empty()) continue;
-      const SpanSet excused = Excuses(history, monitor.node).get_excused_spans(Promise::kBound) +
-                              Excuses(history, neighbor).get_excused_spans(Promise::kBound);
-      for (Failure failure : check.get_failures()) {
-        failure.excused = contains(excused, failure.time);
-        add_failure(failure, result);
-      }
+      check.add_failures(result);
     }
   }
   if (!bounds_ns.empty())
