@@ -32,6 +32,19 @@ std::optional<Relation> compute_link_relation(const Candidate& parent, Oscillato
   return make_relation(set->compute_hull(bound.get_link()->compute_cover(now).value_or(*set)));
 }
 
+DetourCounts compute_minimum(DetourCounts first, DetourCounts second) {
+  return {std::min(first.from_first_parents, second.from_first_parents),
+          std::min(first.from_active_parents, second.from_active_parents)};
+}
+
+/// Limits each sum to `hop_count`, which a received count may exceed.
+DetourCounts add_detours(DetourCounts first, DetourCounts second, std::uint8_t hop_count) {
+  return compute_minimum(
+      {static_cast<std::uint8_t>(first.from_first_parents + second.from_first_parents),
+       static_cast<std::uint8_t>(first.from_active_parents + second.from_active_parents)},
+      {hop_count, hop_count});
+}
+
 /// Returns one anchor for each identifier in `paths`.
 std::vector<Anchor> merge_paths(std::vector<Anchor> paths, bool uses_only_shortest) {
   std::ranges::stable_sort(paths, {},
@@ -41,7 +54,7 @@ std::vector<Anchor> merge_paths(std::vector<Anchor> paths, bool uses_only_shorte
     Anchor& anchor = anchors.emplace_back(*path);
     RelationCombiner combiner(anchor.relation);
     while (++path != paths.end() && path->id == anchor.id) {
-      anchor.detour_count = std::min(anchor.detour_count, path->detour_count);
+      anchor.detours = compute_minimum(anchor.detours, path->detours);
       if (!uses_only_shortest || path->hop_count == anchor.hop_count)
         combiner.add_relation(path->relation);
     }
@@ -91,7 +104,7 @@ void AnchorCollector::handle_message(MonotonicTime now, const Endpoint& source,
   table->receive_time = now;
 }
 
-void AnchorCollector::append_paths(Instant now, const Candidate& parent, bool is_detour,
+void AnchorCollector::append_paths(Instant now, const Candidate& parent, DetourCounts link_detours,
                                    std::vector<Anchor>& paths) const {
   const LinkReply* const reply = find_relay_reply(parent);
   if (reply == nullptr) return;
@@ -101,8 +114,7 @@ void AnchorCollector::append_paths(Instant now, const Candidate& parent, bool is
   if (table == tables_.end() && !reply->is_link_only) return;
   const std::optional<Relation> link = compute_link_relation(parent, now.oscillator);
   if (!link) return;
-  const std::uint8_t detour_count = is_detour ? 1 : 0;
-  paths.push_back({id, 1, detour_count, *link});
+  paths.push_back({id, 1, link_detours, *link});
 
   if (table == tables_.end() || table->receive_time <= now.monotonic - kTableTimeout) return;
   const RelationItem& item = table->item;
@@ -116,9 +128,8 @@ void AnchorCollector::append_paths(Instant now, const Candidate& parent, bool is
       continue;
     if (const std::optional<Relation> relation = compose_relations(*link, anchor.relation)) {
       const auto hop_count = static_cast<std::uint8_t>(anchor.hop_count + 1);
-      paths.push_back({anchor.id, hop_count,
-                       std::min<std::uint8_t>(anchor.detour_count + detour_count, hop_count),
-                       *relation});
+      paths.push_back(
+          {anchor.id, hop_count, add_detours(anchor.detours, link_detours, hop_count), *relation});
     }
   }
 }
@@ -133,12 +144,15 @@ std::vector<Anchor> AnchorCollector::list_anchors(Instant now, ClockIdentity act
                                                   std::size_t max_count, bool is_relay) const {
   std::vector<Anchor> paths;
   for (const Candidate* parent : parents_) {
-    append_paths(now, *parent, parent != parents_.front() && !has_identity(*parent, active_parent),
-                 paths);
+    const DetourCounts detours{static_cast<std::uint8_t>(parent != parents_.front()),
+                               static_cast<std::uint8_t>(!has_identity(*parent, active_parent))};
+    append_paths(now, *parent, detours, paths);
   }
   std::vector<Anchor> anchors = merge_paths(std::move(paths), is_relay);
   std::ranges::stable_sort(anchors, {}, [](const Anchor& anchor) {
-    return std::pair(anchor.detour_count, anchor.hop_count);
+    return std::pair(
+        std::min(anchor.detours.from_first_parents, anchor.detours.from_active_parents),
+        anchor.hop_count);
   });
   anchors.resize(std::min(anchors.size(), max_count));
   return anchors;

@@ -41,7 +41,7 @@ class AnchorCollector {
     RelationItem item;
   };
 
-  void append_paths(Instant now, const Candidate& parent, bool is_detour,
+  void append_paths(Instant now, const Candidate& parent, DetourCounts link_detours,
                     std::vector<Anchor>& paths) const;
 
   const CandidateList& parents_;

@@ -39,9 +39,9 @@ void write_anchor(ByteWriter& writer, const Anchor& anchor) {
   writer.write(anchor.id.identity);
   writer.write(anchor.id.oscillator_epoch);
   writer.write(anchor.hop_count);
-  writer.write(anchor.detour_count);
+  writer.write(anchor.detours.from_first_parents);
+  writer.write(anchor.detours.from_active_parents);
   writer.write(relation.get_assurance());
-  writer.write<std::uint8_t>(0);
   layout::write_time(writer, relation.get_origin());
   layout::write_interval<float>(writer, relation.compute_error_ns(relation.get_origin()),
                                 kMaxErrorNs);
@@ -53,9 +53,9 @@ void write_anchor(ByteWriter& writer, const Anchor& anchor) {
 std::optional<Anchor> read_anchor(ByteReader& reader, OscillatorTime time) {
   const AnchorId id{reader.read<ClockIdentity>(), reader.read<std::uint32_t>()};
   const auto hop_count = read_in_range<std::uint8_t>(reader, 0, kMaxAnchorHopCount);
-  const auto detour_count = read_in_range<std::uint8_t>(reader, 0, kMaxAnchorHopCount);
+  const DetourCounts detours{read_in_range<std::uint8_t>(reader, 0, kMaxAnchorHopCount),
+                             read_in_range<std::uint8_t>(reader, 0, kMaxAnchorHopCount)};
   const auto assurance = read_in_range(reader, Assurance{}, Assurance::kProven);
-  reader.read_bytes(1);
   const auto origin = read_time<RemoteTime>(reader);
   const Interval error_ns = layout::read_interval<float>(reader, kMaxErrorNs);
   const Interval rate_ppb = layout::read_interval<float>(reader, kMaxRatePpb);
@@ -63,7 +63,7 @@ std::optional<Anchor> read_anchor(ByteReader& reader, OscillatorTime time) {
   if (!reader.is_valid()) return std::nullopt;
   const auto relation = make_relation(time, origin, error_ns, rate_ppb, drift_ppb_per_s, assurance);
   if (!relation) return std::nullopt;
-  return Anchor{id, hop_count, detour_count, *relation};
+  return Anchor{id, hop_count, detours, *relation};
 }
 
 }  // namespace

@@ -23,12 +23,20 @@ struct AnchorId {
   friend auto operator<=>(const AnchorId&, const AnchorId&) = default;
 };
 
+/// The fewest links on a path to an anchor that leave each of two chains. One count for both would
+/// be 0 on every mixture of the two, which can be more anchors than a table holds.
+struct DetourCounts {
+  std::uint8_t from_first_parents = 0;
+  std::uint8_t from_active_parents = 0;
+
+  friend bool operator==(const DetourCounts&, const DetourCounts&) = default;
+};
+
 /// A clock above the node, against the node's oscillator.
 struct Anchor {
   AnchorId id;
   std::uint8_t hop_count = 0;
-  /// The fewest links to the anchor whose parent is neither the active nor the first one.
-  std::uint8_t detour_count = 0;
+  DetourCounts detours;
   Relation relation;
 
   friend bool operator==(const Anchor&, const Anchor&) = default;

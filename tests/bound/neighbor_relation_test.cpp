@@ -114,12 +114,12 @@ class NeighborRecordTest : public testing::Test {
     return derive_record().compute_reading(sample);
   }
 
-  std::vector<Anchor> own_anchors{{kRelay, 1, 0, ModelClock{1e9}.make_corner(100, 0)}};
+  std::vector<Anchor> own_anchors{{kRelay, 1, {}, ModelClock{1e9}.make_corner(100, 0)}};
   RelationItem item{.kind = RelationKind::kCommitment,
                     .commitment = {.offset_ns = {-30, 50},
                                    .rates_ppb = {-100, 200},
                                    .expiry = OscillatorTime{1s}},
-                    .anchors = {{kRelay, 1, 0, ModelClock{1e9}.make_corner(40, 0)}}};
+                    .anchors = {{kRelay, 1, {}, ModelClock{1e9}.make_corner(40, 0)}}};
   PageSample sample = [] {
     PageSample locked;
     locked.record.has_locked = true;
