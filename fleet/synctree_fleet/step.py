@@ -15,6 +15,7 @@ from .network_view import NetworkView
 from .node_config import ConfigBuilder, set_edit_time
 from .running_fleet import MEASURING_CONDITIONS, RunningNode
 from .text_format import format_names
+from .third_party_config import list_parents_requiring_upgrade, remove_third_party_radios
 
 
 def remove_unreleased_path_keys(table: Table) -> None:
@@ -113,7 +114,7 @@ class StepSelector:
     def finish_config(self, name: str, config: Table, edit_time_ms: int) -> Table:
         if not self.view.is_released_daemon(name):
             return set_edit_time(config, edit_time_ms)
-        config.pop("monitor", None)
+        remove_third_party_radios(config)
         config.pop("neighbor", None)
         for table in config.get("parent", ()):
             remove_unreleased_path_keys(table)
@@ -341,6 +342,10 @@ class StepSelector:
         config = self.builder.build_config(
             node, None if has_client_port else [], step.extra_clients
         )
+        if self.view.is_released_daemon(name):
+            if names := list_parents_requiring_upgrade(config):
+                return Step([f"release 0.7.0 cannot use {format_names(names)}; upgrade synctreed"])
+            remove_third_party_radios(config)
         set_authentication(self.ring, config, keys, planned_keys)
         self.keep_surveyed_interface(node, config, step)
         is_restart = not running or self.needs_restart(node, running, config, keys)

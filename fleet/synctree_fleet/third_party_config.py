@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from .addresses import ETHERNET_PREFIX
 from .classes import Classes, Table
 from .inventory import Node
 from .plan import Plan
@@ -88,3 +89,23 @@ def add_third_party_radios(
         add_unicast_keys(config, unicast_radios)
     if len(unicast_radios) < len(radios):
         add_ethernet_ports(config, [radio for radio in radios if radio.parent_interface])
+
+
+def remove_third_party_radios(config: Table) -> None:
+    """Removes the keys for such clients that release 0.7.0 rejects."""
+    config.pop("monitor", None)
+    config.pop("ethernet_port", None)
+    if "network" in config.get("authentication", ()):
+        config["authentication"] = config["authentication"].copy()
+        del config["authentication"]["network"]
+
+
+def list_parents_requiring_upgrade(config: Table) -> list[str]:
+    """Returns the names of the parents that need a key which release 0.7.0 rejects."""
+    return [
+        table["name"]
+        for table in config.get("parent", ())
+        if table["address"].startswith(ETHERNET_PREFIX)
+        or "authentication" in table
+        or "timescale" in table.get("third_party", ())
+    ]

@@ -136,8 +136,36 @@ def test_ethernet_grandmaster_gives_its_clients_a_port_in_the_planned_order(tmp_
     assert "ethernet_port" not in read_config(tmp_path, "hub")
 
 
+def test_released_daemon_gets_its_third_party_radios_after_its_upgrade(network):
+    inventory = INVENTORY.replace(",,gnss,,yes", ",,gnss,")
+    fleet = RecordedFleet(network, inventory.partition("unit-1")[0], SETTINGS)
+    fleet.released_nodes = ["hub", "site"]
+    fleet.run_plan(inventory, SETTINGS)
+    assert "Installed but not verified: hub, site" in fleet.apply_plan()[1]
+    for name in fleet.released_nodes:
+        (config,) = fleet.list_installed_configs(name)
+        assert not config.keys() & {"monitor", "ethernet_port"}
+        assert "network" not in config["authentication"]
+    assert {action for _, action, _ in fleet.steps} == {"reload"}
+    fleet.released_nodes = []
+    assert fleet.apply_plan()[0] == 0
+    assert fleet.configs["site"]["ethernet_port"]
+    assert fleet.configs["hub"]["authentication"]["network"]
+
+
+@pytest.mark.parametrize("inventory", [INVENTORY, ETHERNET_INVENTORY], ids=["unicast", "ethernet"])
+def test_released_daemon_gets_no_third_party_grandmaster(network, inventory):
+    rows = [line for line in inventory.splitlines() if not line.startswith("core")]
+    fleet = RecordedFleet(network, "\n".join(rows).replace("core gm", "gm"), SETTINGS)
+    fleet.released_nodes = ["hub"]
+    fleet.run_plan(inventory, SETTINGS)
+    assert "Deferred: hub: release 0.7.0 cannot use core; upgrade" in fleet.apply_plan()[1]
+    assert "hub" not in fleet.applied_names
+
+
 def test_inventory_of_the_manual_is_planned(tmp_path):
-    run_plan(tmp_path, find_example("third-parties.md", "csv"), SETTINGS, expected_status=1)
+    inventory, settings = (find_example("third-parties.md", kind) for kind in ("csv", "toml"))
+    run_plan(tmp_path, inventory, settings, expected_status=1)
     assert {item["kind"] for item in read_plan(tmp_path)["findings"]} == {"single_point_of_failure"}
     for name in ("hub", "site"):
         run_command(SYNCTREECTL, "check-config", tmp_path / f"plan/configs/{name}.toml")
