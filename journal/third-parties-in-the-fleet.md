@@ -69,3 +69,16 @@ A longer variant of that test commissioned both links to ptp4l grandmasters and 
 
 `test_fleet_vendor_chain.py` timed out in 2 of 62 runs, both times with a true incident. Its ptp4l radio runs free on the host's clock, and the site node, on software timestamps, began 7 µs from that clock.
 The radio was then `out_of_phase` against the default of 1,500 ns. The test now gives it the budget of the other nodes; `test_fleet_third_party_status.py` tests the default against the lab's true time.
+
+| Tried | Result |
+|---|---|
+| Third-party rows beside a daemon of 0.7.0 | **Broke.** `apply` removed only `[[monitor]]`, and installed `[[ethernet_port]]`, `authentication.network` and a parent's `authentication`, with which that daemon does not start. It now omits what serves radios, so that other edits still arrive, and defers a node that cannot use a grandmaster |
+| Six subscriptions whose endpoints hang, or reply a byte at a time | **Broke.** They held the store's lock and all four threads: `CurrentState` took 5 s, and over 30 s. The initial notification is now sent without the lock, with a thread for each subscription |
+| A standing queue of 200 µs upstream (`tests/monitor`'s link) | From the first probe, it confirms a false 100 µs at once; begun later, after 33 minutes. It clears within 2 s of the queue's end. The floor cannot tell it from a longer route, so the manual states the limit |
+| Adding, reordering, moving, replacing, renaming and swapping G.8275.1 grandmaster rows; renaming, moving and removing a radio; each with `apply` on real daemons | Held |
+| 80 random reloads of `[[monitor]]` tables with 1 and 4 workers, and a pause | Held. The true error was within the bound afterwards |
+| A relay with 100 radios and 12 ptp4l ports on `bnxt` and `igb`, live for 60 s | Held: no violation, `exchange_ratio` over 0.999, `vendor_usable_ratio` 1 |
+| A forwarded drain through a relay with one parent, on real daemons | Held: 0.2 s, and no node left its lock |
+| 18 edits of the manual's inventory | Each was planned or refused with its line. The manual's own example lacked the setting that it needs |
+
+Not tried: a frame that fails in the middle of a batch.

@@ -63,21 +63,26 @@ def create_application(clock: ClockState, store: SubscriptionStore) -> flask.Fla
         subscription = store.subscriptions.get(identifier)
         return subscription or flask.abort(404, f"there is no subscription {identifier!r}")
 
+    def check_admission(subscription: Subscription) -> None:
+        others = store.subscriptions.values()
+        for other in others:
+            if all(other.members[key] == subscription.members[key] for key in REQUIRED_MEMBERS):
+                flask.abort(flask.make_response(other.members, 409))
+        if len(others) >= MAX_SUBSCRIPTION_COUNT:
+            flask.abort(400, f"the limit is {MAX_SUBSCRIPTION_COUNT} subscriptions")
+
     @api.post("/subscriptions")
     def add_subscription() -> tuple[Any, int]:
         subscription = read_subscription(clock)
+        check_admission(subscription)
+        # Without the lock, so that a slow endpoint delays no other request.
+        try:
+            subscription.post_changes()
+        except DELIVERY_ERRORS as error:
+            flask.abort(400, f"EndpointUri did not take the initial notification: {error}")
         with store.lock:
-            others = list(store.subscriptions.values())
-            for other in others:
-                if all(other.members[key] == subscription.members[key] for key in REQUIRED_MEMBERS):
-                    return other.members, 409
-            if len(others) >= MAX_SUBSCRIPTION_COUNT:
-                flask.abort(400, f"the limit is {MAX_SUBSCRIPTION_COUNT} subscriptions")
-            try:
-                subscription.post_changes()
-            except DELIVERY_ERRORS as error:
-                flask.abort(400, f"EndpointUri did not take the initial notification: {error}")
-            store.replace_subscriptions([*others, subscription])
+            check_admission(subscription)
+            store.replace_subscriptions([*store.subscriptions.values(), subscription])
         return subscription.members, 201
 
     @api.get("/subscriptions")

@@ -9,11 +9,13 @@ from pathlib import Path
 
 import waitress.server
 
-from .api import MAX_REQUEST_SIZE, create_application
+from .api import MAX_REQUEST_SIZE, MAX_SUBSCRIPTION_COUNT, create_application
 from .clock_state import ClockState
 from .subscriptions import SubscriptionStore
 
 POLL_INTERVAL_S = 0.02
+# Each new subscription occupies a thread until its endpoint has replied.
+THREAD_COUNT = MAX_SUBSCRIPTION_COUNT + 4
 EXIT_BAD_INPUT = 2
 
 
@@ -42,7 +44,10 @@ def main() -> int:
         application = create_application(clock, SubscriptionStore(arguments.state_file, clock))
         subject = arguments.listen
         server = waitress.server.create_server(
-            application, listen=arguments.listen, max_request_body_size=MAX_REQUEST_SIZE
+            application,
+            listen=arguments.listen,
+            max_request_body_size=MAX_REQUEST_SIZE,
+            threads=THREAD_COUNT,
         )
     except (OSError, ValueError, TypeError, KeyError) as error:
         print(f"synctree-events: cannot use {subject}: {error}", file=sys.stderr)

@@ -1,11 +1,14 @@
 """synctree-events with a real daemon, and a consumer that records its notifications."""
 
+import contextlib
 import http.client
 import http.server
 import json
 import signal
+import socket
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from subprocess import PIPE
 
 import pytest
@@ -134,6 +137,29 @@ def test_bad_subscription_is_refused(publisher, consumer):
     consumer.status = 500
     assert "status 500" in publisher.add_subscription(LOCK_STATE, consumer.uri)[1]["error"]
     assert publisher.send_request("GET", "/subscriptions") == (200, [])
+
+
+def test_slow_endpoints_delay_no_other_request(publisher, consumer):
+    """Each endpoint extends its reply until the other requests are complete."""
+    endpoint_count, is_complete = 8, threading.Event()
+
+    def send_slow_reply(connection):
+        with connection, contextlib.suppress(OSError):
+            connection.sendall(b"HTTP/1.1 500 Error")
+            while not is_complete.wait(0.1):
+                connection.sendall(b".")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(16) as executor:
+        listener.settimeout(30)
+        try:
+            for index in range(endpoint_count):
+                uri = f"http://127.0.0.1:{listener.getsockname()[1]}/{index}"
+                executor.submit(publisher.add_subscription, LOCK_STATE, uri)
+                executor.submit(send_slow_reply, listener.accept()[0])
+            assert publisher.send_request("GET", f"{LOCK_STATE}/CurrentState")[0] == 200
+            assert publisher.add_subscription(LOCK_STATE, consumer.uri)[0] == 201
+        finally:
+            is_complete.set()
 
 
 def test_endpoint_on_another_host_is_refused(network):
