@@ -158,6 +158,10 @@ void Source::apply_stored_samples() {
 
 std::optional<LinkSamples> Source::export_samples() const {
   if (!link_key_) return stored_samples_ ? std::optional{*stored_samples_} : std::nullopt;
+  // A third party's epoch counts from this process's start, so the next one cannot compare it.
+  if (const ParentReply* reply = find_time_reply(session_);
+      reply != nullptr && reply->is_third_party)
+    return std::nullopt;
   LinkSamples samples = describe_link();
   samples.downstream = archive_.get_samples(kDownstream);
   samples.upstream = archive_.get_samples(kUpstream);
