@@ -74,6 +74,7 @@ EnvelopeTracker::EnvelopeTracker(const LinkLimits& limits)
 void EnvelopeTracker::add_sample(Direction direction, DelaySample sample) {
   now_s_ = std::max(now_s_, sample.time_s);
   DirectionState& state = directions_[direction];
+  if (pending_fit_ && !state.history.can_append_sample(sample)) run_pending_fit();
   const std::optional<DelaySample> lowest = state.history.add_sample(
       sample, std::min(kSlotS, now_s_ / kAcquisitionS * kSlotS),
       get_sign(direction) * filter_.compute_trend(now_s_).rate_ppb,
@@ -85,9 +86,13 @@ void EnvelopeTracker::add_sample(Direction direction, DelaySample sample) {
   const std::optional<Window> window = get_window();
   if (!window) return;
   unchecked_count_ = 0;
-  if (is_acquiring_) return acquire_envelopes(*window);
+  if (now_s_ < kAcquisitionS) {
+    pending_fit_ = {now_s_, {(*window)[kDownstream].size(), (*window)[kUpstream].size()}};
+    return;
+  }
+  if (is_acquiring_) return acquire_envelopes(*window, now_s_);
   if ((!is_confirmed() || now_s_ - window_end_s_ >= kWindowS) && check_divergence(*window)) {
-    return acquire_envelopes(*window);
+    return acquire_envelopes(*window, now_s_);
   }
   for (const Direction checked : kDirections) check_envelope(checked, *window);
   if (now_s_ - window_end_s_ >= kWindowS) update_lowest_round_trip(*window);
@@ -96,6 +101,7 @@ void EnvelopeTracker::add_sample(Direction direction, DelaySample sample) {
 }
 
 void EnvelopeTracker::advance_over_gap(double time_s) {
+  run_pending_fit();
   if (time_s - filter_.get_time_s() > kMinGapS) filter_.advance_to(time_s);
 }
 
@@ -168,12 +174,26 @@ bool EnvelopeTracker::check_divergence(const Window& window) {
              widest.value - tolerance_ns;
 }
 
-void EnvelopeTracker::acquire_envelopes(const Window& window) {
+void EnvelopeTracker::run_pending_fit() {
+  if (!pending_fit_) return;
+  const auto [time_s, sample_counts] = *pending_fit_;
+  Window window;
+  for (const Direction direction : kDirections) {
+    window[direction] =
+        directions_[direction].history.get_recent_samples(time_s).first(sample_counts[direction]);
+  }
+  acquire_envelopes(window, time_s);
+}
+
+void EnvelopeTracker::acquire_envelopes(const Window& window, double time_s) {
+  pending_fit_.reset();
+  is_acquiring_ = time_s < kAcquisitionS;
   const EnvelopePair envelopes =
-      fit_likeliest_envelopes(window, now_s_, rate_range_ppb_, noise_ns_);
+      fit_likeliest_envelopes(window, time_s, rate_range_ppb_, noise_ns_);
   filter_ = EnvelopeFilter(oscillator_, envelopes, rate_range_ppb_.get_width() / 2);
   for (const Direction direction : kDirections) {
-    restart_delay_model(direction, envelopes[direction], window);
+    // Only the weights from the last fit of the acquisition are read.
+    restart_delay_model(direction, envelopes[direction], is_acquiring_ ? Window{} : window);
   }
   // With a declared floor, one uncongested direction gives the phase.
   if (is_floor_hidden() || matches_declared_floor(filter_.compute_floor_round_trip())) {
@@ -181,7 +201,6 @@ void EnvelopeTracker::acquire_envelopes(const Window& window) {
   }
   has_filter_ = true;
   divergence_s_ = kInfinity;
-  is_acquiring_ = now_s_ < kAcquisitionS;
   if (!is_acquiring_) update_lowest_round_trip(window);
 }
 

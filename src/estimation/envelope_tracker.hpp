@@ -22,14 +22,24 @@ class EnvelopeTracker {
   void add_sample(Direction direction, DelaySample sample);
   /// Predicts the state at `time_s` if samples have ceased, so that its deviations are current.
   void advance_over_gap(double time_s);
-  void set_path(const PathLimits& path) { path_ = path; }
-  void set_damped(bool is_damped) { filter_.set_damped(is_damped); }
+  void set_path(const PathLimits& path) {
+    run_pending_fit();
+    path_ = path;
+  }
+  void set_damped(bool is_damped) {
+    run_pending_fit();
+    filter_.set_damped(is_damped);
+  }
   /// Sets the range in which fits search for the rate.
-  void set_rate_range(Interval range_ppb) { rate_range_ppb_ = range_ppb; }
+  void set_rate_range(Interval range_ppb) {
+    run_pending_fit();
+    rate_range_ppb_ = range_ppb;
+  }
 
   /// Returns whether a gap until `time_s` leaves less knowledge than one exchange gives.
   [[nodiscard]] bool is_phase_lost(double time_s) const;
-  /// Null until each direction has `kMinWindowSize` samples.
+  /// Null until each direction has `kMinWindowSize` samples. During acquisition, it includes the
+  /// newest samples only after a call of `advance_over_gap` or of a setter.
   [[nodiscard]] const EnvelopeFilter* get_filter() const {
     return has_filter_ ? &filter_ : nullptr;
   }
@@ -49,6 +59,12 @@ class EnvelopeTracker {
     int outlier_count = 0;  ///< Samples far below the envelope, since it was last checked.
     DelayModel delay_model;
     SampleHistory history;
+  };
+
+  /// During acquisition, each fit replaces the last, so it is deferred until its result is read.
+  struct PendingFit {
+    double time_s = 0;
+    PerDirection<std::size_t> sample_counts{};
   };
 
   /// Returns the recent samples; empty if they are too few for a fit.
@@ -74,7 +90,8 @@ class EnvelopeTracker {
   /// Returns the likely limit on timestamp noise plus the curvature of the phase within `window`.
   [[nodiscard]] double compute_slack_ns(const Window& window) const;
 
-  void acquire_envelopes(const Window& window);
+  void run_pending_fit();
+  void acquire_envelopes(const Window& window, double time_s);
   void filter_sample(Direction direction, DelaySample sample);
   /// Returns true if the filter must start over.
   [[nodiscard]] bool check_divergence(const Window& window);
@@ -95,6 +112,7 @@ class EnvelopeTracker {
   bool has_filter_ = false;
   bool is_acquiring_ = true;
   int unchecked_count_ = 0;
+  std::optional<PendingFit> pending_fit_;
   double now_s_ = 0;
   double window_end_s_ = 0;             ///< The end of the last complete window.
   double rejection_s_ = -kInfinity;     ///< The last sample that was too low for the filter.

@@ -45,6 +45,12 @@ class SampleHistory {
     return lowest_;
   }
 
+  /// Returns whether `add_sample` would keep all samples, and ignore its slope and its tolerance.
+  [[nodiscard]] bool can_append_sample(DelaySample sample) const {
+    return lowest_count_ == 0 && samples_.size() < kMaxWindowSize &&
+           sample.time_s - slot_start_s_ <= kWindowS;
+  }
+
   /// Returns the samples of the last `kWindowS`. At a low rate, earlier ones complete the window.
   [[nodiscard]] std::span<const DelaySample> get_recent_samples(double now_s) const {
     if (now_s - slot_start_s_ > kWindowS) return {};

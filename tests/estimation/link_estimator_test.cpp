@@ -249,6 +249,29 @@ TEST(LinkEstimator, DeviationsGrowWithoutSamples) {
   EXPECT_GT(estimator.compute_deviations().time_ns, std::max(30.0, to_nanoseconds(abs(error)) / 3));
 }
 
+TEST(LinkEstimator, DeferredFitsGiveTheSameEstimate) {
+  std::mt19937 random_engine(1);
+  std::exponential_distribution<double> queueing_ns(1.0 / 300);
+  for (const double rate_hz : {1, 16, 128}) {
+    LinkEstimator immediate(kLimits);
+    LinkEstimator deferred(kLimits);
+    for (int index = 0; index < 20 * rate_hz; ++index) {
+      const double time_s = index / rate_hz;
+      for (const Direction direction : kDirections) {
+        const Sample sample = make_sample(direction, time_s, kFloorNs + queueing_ns(random_engine));
+        deferred.add_sample(sample);
+        immediate.add_sample(sample);
+        immediate.set_path(kLimits.path);  // Runs the pending fit.
+      }
+      const LinkSet set = make_wide_set(time_s);
+      const LinkEstimate expected = LinkEstimator(immediate).compute_estimate(set);
+      const LinkEstimate actual = LinkEstimator(deferred).compute_estimate(set);
+      ASSERT_EQ(actual.time, expected.time) << rate_hz << " Hz, " << time_s << " s";
+      ASSERT_EQ(actual.rate_ppb, expected.rate_ppb) << rate_hz << " Hz, " << time_s << " s";
+    }
+  }
+}
+
 TEST(LinkEstimator, ReturnsTheMidpointAfterAReset) {
   LinkEstimator estimator = make_settled_estimator(10);
   const LinkSet set = make_wide_set(10);
