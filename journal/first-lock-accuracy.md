@@ -54,3 +54,25 @@ A young radio is muted by its frequency bound anyway, so that costs no transmiss
 | `FalseEdits.ExcuseNoClientThatGotNoReplyMeanwhile` | The radio locked only if it beat a dispute between its relays: 4 of 6 seeds before | The relays have no link to each other |
 | cold-front's `transmit_ratio` | Seeds 1 to 4: 0.851, 1, 0.820 and 0.819 before; 0.834, 1, 0.811 and 0.827 after | The same limit, on their mean |
 | `late-step-detection-in-burst` | 1 of 12 seeds showed the bug before, and none of 13 after | Another step in the same burst |
+
+## Independent test
+
+| Changed test | Review |
+|---|---|
+| `ChainLimitsTest` | The slack is the same before and after: medians of 32 seeds agree within 1 ns. But the best of 32 seeds allowed a bound up to 2 ns wider, and in the paused case only 1 seed met the limit. It now limits the mean of 16 seeds, 0.6 to 1.4 ns above its value, and checks all 16 for violations |
+| `FalseEdits` | As strict: it tests the checker's excuse, and its assertion is the same |
+| cold-front | The mean of 16 seeds was 0.920 before the change and 0.918 after. Later changes give 0.966, and 0.930 on seed 1, so the limit on that seed is restored |
+| `late-step-detection-in-burst` | It asserts that a known failure exists, with the same ceiling. How often that failure occurs was not compared |
+
+24 relays below one parent return from a power cut, beside 14 radios. Each case ran with and without the 128 Hz, on two seeds. No radio lost its lock or stopped transmitting.
+
+| The parent | Slowest lock, without; with, s | The radios' `bound_p99_ns`, without; with |
+|---|---|---|
+| Unlimited, or 1,100 exchanges a second | 2.3; 2.3 | 427; 429 |
+| 350 exchanges a second | 3.2; 2.4 | 611; 673 |
+| 1,100, in the standard exchange | 2.4; 2.4 | 548; 763 |
+| Late or 30% lost transmit timestamps | 2.3; 2.3 | 437; 442 |
+| A third party | 2.4; 2.4 | 484; 489 |
+| The ice profile (`run`, one seed) | 2.3; 2.4 | 428; 423 |
+
+Ten real relays below a 0.7.0 relay got 128 Hz and locked in 2.8 s, and its three radios kept 16 Hz and their lock. That parent was not overloaded.

@@ -16,6 +16,7 @@ The node is then as after a pause with heavy loss, so no new premise is needed.
 |---|---|
 | The page has another epoch, or the local oscillator jumps | The local times mean something else |
 | The parent has another identity, oscillator epoch or limits | So do the remote times |
+| The parent is a third party | Its epoch is [a counter of the client's process](bugs/stored-samples-of-a-third-party.md) |
 | Any limit was edited | An edit may describe a new route |
 | The link broke or its floor changed, or the restored floor is higher than theirs | They may be from a shorter route |
 
@@ -69,3 +70,26 @@ All three are met by listing the relay as a parent. A node takes 16, and its sta
 | `--broken-limits --count 120 --seed 553004` | The same counts with and without the samples |
 | An 8-deep ladder (`run`, on a busy machine) with authentication: lock; transmission | 7.4 s; 25.7 s |
 | With `steer_phc` on the igb profile | 13.6 and 14.0 s; over 52 s and 48.5 s. Before: 14.2 s; 51.7 s |
+
+## Independent test
+
+| Tried | Result |
+|---|---|
+| A third party that steps or changes its timescale during the outage | [A bug](bugs/stored-samples-of-a-third-party.md), fixed |
+| During a 12 s outage, with a burst at the restart: a parent's power cycle, PHC reset, lost page and restored page; the node's own PHC resets of 10 µs and 37 s, snapshots and an edit. 12 seeds, and one `run` | No violation |
+| The same `run` with `steer_phc` on the igb profile | No false bound. One `slew` violation is the injected reset of 10 µs itself, in a PHC whose daemon was down |
+| Real daemons: 0.7.0 for 0.5 and 8 s between two starts, a flipped bit in a sample of either slot or both, another node's page | A lock in 2.3 s each time, and no suspect |
+
+By reading, a surveyed link gains little: its stored floor applies only after new round trips, so the samples enter with the declared floor, or 0.
+
+`sweep --count 100 --seed 771001` applies stored samples 71 times, and `--lifecycle dated` 40 times. But 200 schedules caught only one of eight mutants, with the same counts otherwise.
+The likely reason is that wrong samples mostly break the link, and a needless suspect for 15 s violates no promise. The sweep does not count suspects within limits, so unit tests must guard these conditions.
+
+| Mutant | Sweep | Unit tests before | Now |
+|---|---|---|---|
+| Ignores the parent's epoch, a local jump, or an edit (three) | Missed | Caught | Caught |
+| Keeps the archive at a new epoch of the parent; takes a record that is newer than the page (two) | Missed | Missed | Caught |
+| Keeps the archive at a break or new floor, new limits of the parent, or a reload; ignores the parent's identity or limits (five) | Not run | Missed | Caught |
+| Drops the residence time or the steering error (two) | Missed | Missed | The archive's round trip is tested |
+| Moves each sample by 100 ns | One false bound | Missed | Not rerun |
+| Leaves `has_only_unconfirmed_replies_` set | Not run | Missed | No test |

@@ -45,3 +45,11 @@ def test_radios_keep_their_lock_at_a_failover_below_late_relays(tmp_path):
     assert outage_s <= 0.5
     if outage_s > 0:
         pytest.xfail("the old lease ends before the new grandmaster's has passed eight hops")
+
+
+def test_radio_keeps_its_lock_while_replies_are_late_within_the_lease(tmp_path):
+    report = simulate_scenario("late-locks/late-replies.toml", tmp_path)
+    assert report["final_unlocked_count"] == 0
+    assert report["transmit_ratio"] == 1
+    if report["locked_ratio"] < 1:
+        pytest.xfail("a radio matches replies to only its last eight requests")
