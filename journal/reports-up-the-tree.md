@@ -117,3 +117,14 @@ The [live run of 300,000 radios](nation-live.md) paged 1,331 times for one power
 
 On 49 real daemons (`run`), a cut of 13 relays and 30 radios is now one incident and one alert. That run also showed why relays paged again after their return:
 Prometheus's last scrape still said down. A server that answers `serve` again now has no state until its next scrape, for at most 30 s. Neither change has run at full size.
+
+An independent test then found three defects, on constructed snapshots and mock servers:
+
+| Defect | Change |
+|---|---|
+| A dead relay joined the region through any standby link. With a third of `nation.toml` down, 37 of 40 random failures elsewhere raised no alert, and one of them named the outage | A dead relay joins only if its first parent, or a node whose first parent it is, is in a region. All 40 now have an incident. If only the relays of that third are down, 2 of them get their own |
+| Unserved third-party radios with a standby outside the region gave an incident for each dead relay | They count as dead nodes |
+| Each return of a server in a crash loop interrupted its incident, and so restarted the alert's timer | A return within 120 s of the previous one does not renew the 30 s |
+
+Counting a relay's running radios was rejected: their reports stay recent for 10 s after a power cut, and a relay alerts after 5 s.
+Finding the incidents of that cut among 304,002 nodes took 5 s of CPU on a loaded machine, before and after.

@@ -10,7 +10,7 @@ from .snapshot import Snapshot
 def find_outage_regions(
     inventory: Inventory, snapshot: Snapshot, causes: Mapping[str, str]
 ) -> Iterator[set[str]]:
-    """Yields each connected set of nodes that are down, free-running or `recovering`.
+    """Yields each connected set of nodes that are down, unserved, free-running or `recovering`.
 
     `causes` has the cause of each impaired node. A grandmaster is in no set, because its failure
     concerns the whole network.
@@ -23,8 +23,14 @@ def find_outage_regions(
     states = {
         name: state
         for name, state in states.items()
-        if state in ("down", "free-running", "recovering")
+        if state in ("down", "unserved", "free-running", "recovering")
     }
+    # A dead relay that only standby links join to a region is a separate failure.
+    first_parents = {name: inventory[name].parents[0] for name in states}
+    for name in states.keys() - first_parents.values():
+        is_dead_relay = inventory[name].role == "relay" and states[name] == "down"
+        if is_dead_relay and first_parents[name] not in first_parents:
+            del states[name]
     neighbors = defaultdict(list)
     for name, state in states.items():
         for parent in inventory[name].parents:

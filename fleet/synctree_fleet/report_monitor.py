@@ -38,6 +38,8 @@ MIN_SCRAPE_INTERVAL_S = 4
 MAX_SCRAPE_AGE_S = 120
 # Prometheus may show a server as down for this long after its return.
 MAX_RETURN_LAG_S = 30
+# A return within this time of the previous one does not renew MAX_RETURN_LAG_S.
+CRASH_LOOP_INTERVAL_S = 120
 MAX_TEMPLATE_COUNT = 1 << 18
 UNPLANNED_SOURCE = "an address outside the inventory"
 STATE_PATTERN = compile_sample_pattern(
@@ -71,7 +73,9 @@ class ReportMonitor:
         self.scrapes: dict[str, tuple[float, NodeState]] = {}
         # For each server that has ever answered: when it stopped, or infinity.
         self.failure_times_s: dict[str, float] = {}
+        # The first and the last return of each server's latest series of returns.
         self.return_times_s: dict[str, float] = {}
+        self.last_return_times_s: dict[str, float] = {}
 
     def select_rows(
         self, tables: dict[str, ReportTable]
@@ -247,7 +251,9 @@ class ReportMonitor:
         for name in self.daemon_names:
             if name in answered_names:
                 if self.failure_times_s.get(name, math.inf) < math.inf:
-                    self.return_times_s[name] = time_s
+                    if time_s - self.last_return_times_s.get(name, 0) > CRASH_LOOP_INTERVAL_S:
+                        self.return_times_s[name] = time_s
+                    self.last_return_times_s[name] = time_s
                 self.failure_times_s[name] = math.inf
                 is_returning = time_s - self.return_times_s.get(name, -math.inf) < MAX_RETURN_LAG_S
                 if is_returning and snapshot[name].state == "down":

@@ -17,6 +17,7 @@ RETURNED = NodeState("locked", "east", was_recently_impaired=True)
 STARTING = NodeState(
     "free-running", reason="checking_frequency", unusable_sources={"west": "bound_over_budget"}
 )
+UNITS = [f"unit-{index}" for index in range(24)]
 POWER_CUT = dict.fromkeys(["east", *RELAYS, *RADIOS], DOWN)
 
 
@@ -25,10 +26,15 @@ def create_plan(tmp_path_factory):
     nodes = [("east", "relay", "gm west"), ("west", "relay", "gm"), ("lone", "radio", "west gm")]
     nodes += [(name, "relay", "east west") for name in RELAYS]
     nodes += [(name, "radio", f"{relay} west") for name, relay in zip(RADIOS, RELAYS)]
-    rows = [HEADER, "gm,grandmaster,192.0.2.1,,gnss,"]
+    nodes += [("north", "relay", "gm east"), ("north-cell", "radio", "north")]
+    rows = [f"{HEADER},third_party", "gm,grandmaster,192.0.2.1,,gnss,"]
     rows += [
         f"{name},{role},192.0.2.{index},{parents},ocxo,fibre"
         for index, (name, role, parents) in enumerate(nodes, 2)
+    ]
+    rows += [
+        f"{name},radio,198.51.100.{index + 1},{RELAYS[index // 2]} west,,fibre,yes"
+        for index, name in enumerate(UNITS)
     ]
     directory = tmp_path_factory.mktemp("outages")
     run_plan(directory, "\n".join(rows) + "\n", expected_status=None)
@@ -38,7 +44,7 @@ def create_plan(tmp_path_factory):
 def list_incidents(plan, states):
     snapshot = {
         name: NodeState("locked", next(iter(node.parents), None))
-        for name, node in plan.inventory.items()
+        for name, node in plan.snapshot_nodes.items()
     }
     incidents = IncidentFinder(plan).find_incidents(snapshot | states)
     return [(item.node, item.cause, item.unlocked_radios) for item in incidents]
@@ -60,6 +66,19 @@ def test_outage_hides_no_failure_outside_its_region(plan):
         ("lone", "down", ["lone"]),
         ("gm", "down", []),
     ]
+
+
+def test_relay_with_only_a_standby_in_the_region_keeps_its_incident(plan):
+    states = {"north": DOWN, "north-cell": NodeState("holdover", reason="no_response")}
+    assert list_incidents(plan, POWER_CUT | states) == [
+        ("east", "outage", sorted(RADIOS)),
+        ("north", "down", ["north-cell"]),
+    ]
+
+
+def test_third_party_radios_are_part_of_the_outage(plan):
+    states = POWER_CUT | dict.fromkeys(UNITS, NodeState("unserved"))
+    assert list_incidents(plan, states) == [("east", "outage", sorted(RADIOS + UNITS))]
 
 
 def test_few_failures_keep_their_own_incidents(plan):

@@ -137,6 +137,11 @@ def test_returned_relay_is_not_down_until_prometheus_could_have_scraped_it(fleet
     assert fetch_state() == "unmonitored"
     fleet.monitor.return_times_s["core-c"] -= MAX_RETURN_LAG_S
     assert fetch_state() == "down"
+    # In a crash loop, a further return must not interrupt the incident.
+    fleet.failed_names = {"core-c"}
+    assert fetch_state() == "down"
+    fleet.failed_names = set()
+    assert fetch_state() == "down"
 
 
 def test_old_report_is_stale_and_an_alarm_is_counted(fleet):
