@@ -18,3 +18,6 @@ And a third of the performance page described releases 0.5.0 to 0.7.0.
 | Cut or condensed | 11,400 |
 
 So about half of the reduction is a move, not a deletion. Counts are `wc -w`, which includes the tables' separators.
+
+A second reading compared each removed sentence with the remaining pages, and the backquoted names of 0.7.0 too. It restored about 450 words: report and status keys,
+alert names, defaults and limits. Condensing had made several sentences false, among them which limits suspend a survey, when a system timestamp is refused, and what follows a corrected UTC offset.
