@@ -43,8 +43,48 @@ A cold start of carrier at `radio_scale = 0.02`, on one seed, locks in 7.9 s and
 A second void run of 300,000 (`run`, seed 7302, with these changes) gave 269 ns at a first lock, 4.4 s after the power returned; the limit is 200 ns. Relays reached 180 ns.
 Six more seeds of the scenario above, with about 9,000 radios each, give 126 to 158 ns, so it is not reproduced. That run also lost 1 to 2% of its packets and delayed some links by 0.5 s.
 
-Untried: serve the estimate's deviation, and let a radio's first lock wait up to 3 s while the sum of its own and its parent's exceeds about 40 ns.
-A young radio is muted by its frequency bound anyway, so that costs no transmission.
+### The tail
+
+A temporary trace gave the true error of each radio's estimate from its first lock on. A policy's figure is the traced error at the first decision that satisfies it, or after 3 s. That is
+approximate, because a locked radio measures its standbys less often.
+
+- **Plain:** 129,000 boots. Nine seeds of the power cut of carrier at `radio_scale = 0.3`, and eight parts of nation, each with the ancestors of 60 groups of radios in the third region.
+- **Stressed:** 33,000 boots. The same parts of nation with 2% loss, relays that start over 1.4 s, and young links at 64 Hz, as a stand-in for loaded hosts.
+
+| The first lock waits, for up to 3 s | Plain: p99.99; worst, ns | Stressed | Radios delayed, plain; stressed |
+|---|---|---|---|
+| For nothing | 149; 161 | 152; **252** | |
+| For a deviation within 110 ns | 149; 161 | 148; 165 | Under 0.1%; 0.1% |
+| For a deviation within 40 ns | 147; 164 | 148; 165 | 16%; 21% |
+| For two weighted sources | 140; 177 | 133; 252 | 3%; 6% |
+| For two weighted sources and the estimate, each within 110 ns | 141; 177 | 133; 138 | 4%; 7% |
+| For parents that have been locked for 2 s | 144; 169 | 152; 165 | 97%; 93% |
+| Always | 128; 177 | 127; 134 | All |
+
+The tail has two parts.
+
+| Part | Evidence |
+|---|---|
+| The radio knows that its estimate is poor | The one stressed boot over 200 ns stepped with a deviation of 185 ns, and its clock reached 268 ns. Half a second later the estimate was 49 ns off. One plain radio locked with a deviation of 222 ns, and its estimate was 547 ns off half a second later; a lock then would have kept that |
+| One sharp source, whose path's asymmetry adds to its parent's error | Up to 177 ns, with deviations of 4 to 24 ns. Below 100 ns the deviation does not predict the error: its p99 is 93 to 114 ns in every band. So a limit of 40 ns gains nothing over one of 100 ns |
+
+The live radio's ancestors alone, with seed 7302, give 107 ns, so its part is not known. The clocks of young relays reach 165 ns in `simulate`, and an access link adds up to 80 ns, so the second part can also exceed 200 ns.
+
+### Built, and not merged
+
+A radio's first lock waits for up to 3 s while `Steering::get_sigma_ns` exceeds 100 ns. It needs no wire change. Relays do not wait, because their delays would add up along a chain.
+
+| Check | Before | After |
+|---|---|---|
+| The stressed run with the outlier: worst error | 268 ns | 132 ns |
+| Four plain seeds of carrier, 36,700 boots | 133, 142, 155 and 151 ns | 135, 137, 155 and 151 ns |
+| Cold start of carrier, `radio_scale = 0.05`, seed 2: stable lock; transmission | 8.2; 26.1 s | The same |
+| The same at 0.15, seed 1: stable lock | 8.8 s | The same |
+| `known-failures/excess-drift`: violations of `bound`; of `frequency` | 10; 183 | 0; 200 |
+
+All unit tests pass with it, but the test of that known failure does not: it expects a violation of `bound`, and the first of those is by 1 ns. The change does not fix that bug, so the scenario needs a clearer violation first.
+About a third of the selected system tests did not run. The change addresses only the first part of the tail, and its evidence is one outlier in 162,000 boots.
+For the second part, the wait for two weighted sources is the cheapest candidate. A radio with one parent would have to be exempt.
 
 ## Tests that held for one packet timing
 
