@@ -28,6 +28,7 @@ if(builds_all_parts)
   install(TARGETS synctree-lab COMPONENT lab)
   install(TARGETS synctree_lab_device synctree-radio-host DESTINATION lib/synctree COMPONENT lab)
   install(DIRECTORY ../scenarios DESTINATION ${data_directory} COMPONENT lab)
+  install(FILES synctree-events.service DESTINATION lib/systemd/system COMPONENT fleet)
 endif()
 
 # Builds the man page `page`, such as synctreed.8, from docs/<topic>.md.
@@ -54,6 +55,7 @@ endif()
 if(SYNCTREE_BUILD_MAN_PAGES AND builds_all_parts)
   add_man_page(synctree-lab.1 lab lab)
   add_man_page(synctree-fleet.1 fleet fleet)
+  add_man_page(synctree-events.1 events fleet)
 endif()
 
 set(CPACK_GENERATOR DEB)
@@ -91,5 +93,6 @@ set(CPACK_DEBIAN_FLEET_PACKAGE_DEPENDS "python3 (>= 3.11), python3-flask, python
 python3-waitress, python3-yaml, synctree-lab (= ${PROJECT_VERSION})")
 set(CPACK_DEBIAN_FLEET_PACKAGE_SUGGESTS prometheus)
 set(CPACK_DEBIAN_FLEET_DESCRIPTION "synctree-fleet, which plans, commissions and monitors a network.")
+file(GLOB CPACK_DEBIAN_FLEET_PACKAGE_CONTROL_EXTRA debian/synctree-fleet/*)
 
 include(CPack)

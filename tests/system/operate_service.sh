@@ -167,6 +167,19 @@ check_upgrade_keeps_the_daemon_running() {
   for command in status sources clients drain; do synctreectl "$command"; done
 }
 
+check_event_service_reports_the_lock() {
+  local reply url=127.0.0.1:9043/ocloudNotifications/v2/sync/ptp-status/lock-state/CurrentState
+  expect_output "inactive" systemctl is-active synctree-events
+  systemctl enable --now synctree-events
+  for _ in {1..120}; do
+    reply=$(curl --silent "$url" || true)
+    [[ $reply != *LOCKED* ]] || break
+    sleep 1
+  done
+  expect_output "LOCKED" echo "$reply"
+  test -s /var/lib/synctree-events/subscriptions.json
+}
+
 check_installation_reports_an_outdated_configuration() {
   sed -i.valid 's/"192.0.2.1"/&, max_asymmetry_ns = 100/' "$config"
   expect_output "will not start" dpkg --install /mnt/current/synctree_*.deb
@@ -197,6 +210,8 @@ check_purge_keeps_only_the_configuration() {
   expect_output "not-found" systemctl show -P LoadState synctreed
   [[ ! -e /run/synctree && ! -e /var/lib/synctree && -s $config ]]
   [[ ! -L /etc/systemd/system/multi-user.target.wants/synctreed.service ]]
+  expect_output "inactive" systemctl is-active synctree-events
+  [[ ! -e /var/lib/private/synctree-events ]]
 }
 
 run_install_boot() {
@@ -219,6 +234,7 @@ run_upgrade_boot() {
   check_bad_configuration_fails_the_start
   check_radio_locks_through_the_fast_path
   bash /mnt/check_stacked_interfaces.sh
+  check_event_service_reports_the_lock
   check_purge_keeps_only_the_configuration
 }
 

@@ -61,6 +61,7 @@ def test_purge_empties_a_mounted_state_directory_and_removes_every_unit_link():
         touch /var/lib/synctree/state.json
         mkdir -p /etc/systemd/system/multi-user.target.wants
         ln -sf /run/packaging/*.service /etc/systemd/system/multi-user.target.wants
+        sh ../synctree-fleet/postrm purge
         sh postrm purge
         find /var/lib/synctree /etc/systemd -name state.json -o -name 'synctree*' -type l"""
     )

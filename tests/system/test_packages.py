@@ -97,6 +97,7 @@ def test_man_pages_render(root):
         "synctreed",
         "synctreectl",
         "synctreed.toml",
+        "synctree-events",
         "synctree-fleet",
         "synctree-lab",
         "libsynctree",
