@@ -130,3 +130,9 @@ The meter then takes the edge's growth as the gain. From 100 ns of gain and 60% 
 
 The first version also did that on a young link, whose wide rate interval looks like growth. carrier then sent 2.5 times the packets in its first 50 s, so the link must be 30 s old.
 It also counted the hidden gain in ordinary bursts of a few seconds, which cost carrier 3.3% more packets at 2% of its radios for 2 ns of its p99. So the edge must be 15 s old too.
+
+## Independent test of the return and of long bursts
+
+On 28 further runs of cold-front, with a reversing front or a radio that ramps by 1 ppb/s, the worst frequency error while locked was 46 ppb within the limits, and 48 ppb just beyond the drift limit.
+No `frequency` bound was false. The return at 38 ppb happens only while the radio is muted; while it transmits, the return is at most 8 ppb, and its bound includes that.
+With real daemons (`run`), bursts of up to two minutes gave 4.2 times the configured exchanges, a `transmit_ratio` of 0.91 and no violation.

@@ -57,3 +57,7 @@ by up to their allowance or had queues of up to six windows. None had a violatio
 With every link capped, seeds 773001 and 773002 give a p99 of 1,169 ns from 200 to 300 s, and a worst error of 106 ns (`simulate`, 1% of the radios).
 Without caps it is 1,446 ns, and only 0.15% of the time is over 1,500 ns. So capping only the radios that really miss 1,500 ns would leave the p99 near 1,400 ns, against a target of 1,200.
 That target needs nearly the whole gain of the deepest chains, and their relays are the ancestors of most radios. The selection by the predicted peak therefore stays.
+
+## Mutants
+
+`mutation_test` kills `survey_cap`, `survey_cap_reload` and `survey_cap_longer_route`, each by a `CappedSurveyTest`. They were not tried in the sweep.

@@ -29,3 +29,12 @@ No lease is involved, so no node is `locked`, and no bound rests on the choice.
 
 The absolute error is that of one oscillator, as before: 0.8 to 5.6 µs after the hour. `transmit_ratio` stays at 0.033, because the absolute bound grows by the declared drift whoever leads.
 Relays that list no path to the highest root keep their own; in the first row, three roots remain, and all radios reach the same one.
+
+## Independent test
+
+**A paused root lost its clients.** A relay that was paused while its label was 3.5 to 5.25 s old made no claim. Its client did, was then above it, and had no parent until a grandmaster returned.
+After five minutes the two were 296 ns apart, against 6 ns before the claims existed and 6 ns now. A relay now claims after its label has frozen too, unless it had a parent when the claim was due.
+The test is `outages/root-paused-at-its-claim`. A parent of release 0.7.0 never claims, so by the code a client that is cut off or paused in those seconds does not return to it until a grandmaster does.
+
+**Held.** 40 schedules with one to four partitions and pauses within 6 s of the grandmasters' failure had no violation, and a re-lock within 2.2 s.
+With real daemons (`run`), a partition at 3.5 s, a pause, a second partition and a kill had no violation, and a re-lock within 0.86 s.

@@ -32,3 +32,17 @@ The other source must be no deeper. In a ladder, the healthy side knows of the s
 | The standby is spoofed | 35 to 97 ns | The same |
 
 The error peaks at the decision, which waits for the margin: a wobble against the ramp delays it.
+
+## Independent test
+
+With real daemons (`run`) and a ramp of 0.04 ppb/s, the radio's error peaked at 820 ns, while the grandmaster's reached 2,296 ns.
+
+**TCXO relays (open).** Their ambient drift exceeds the ramp, so the choice is often wrong. The bound covers both sides. Worst error over 1,200 s, seeds 88401 to 88420:
+
+| Spoofed | Before, six seeds | Within 1,500 ns | 1,500 to 5,000 ns | Follows the spoof to about 6,000 ns |
+|---|---|---|---|---|
+| The preferred grandmaster | 5,983 to 6,052 ns | 3 | 10 | 7 |
+| The standby | 33 to 76 ns | 17 | 2 | 1 |
+
+The rule still lowers the mean error over both rows, so it stays. A margin from the declared drift would switch it off for a TCXO; that is untried.
+The test is `timing-dependent/slow-spoof-of-standby-with-tcxos`. [One false bound](bugs/spoof-seen-by-one-relay.md) predates the rule.

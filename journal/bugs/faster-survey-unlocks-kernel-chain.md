@@ -14,3 +14,8 @@ That may leave a wider margin under bursts; it is not traced, and four seeds are
 
 64 Hz is no fix: the cold start of chain-9 then takes 194 to 235 s instead of 150 to 171 s. Ending the extra rate by time instead of by count
 is untried. Restore the test's duration and floor with the fix.
+
+## Since then
+
+The test asserts a `locked_ratio` above 0.95 from 500 to 900 s on three seeds. On seeds 1 to 12 that ratio is 0.946 to 1, and two seeds miss `relock` before 400 s, with 30.5 and 36.9 s.
+The radio's bound is then at the budget, and each burst takes it over. That remains open: `timing-dependent/surveyed-chain-with-kernel-timestamps`.

@@ -27,16 +27,22 @@ namespace synctree {
              (has_higher_root ? kMaxBoundRatio : kNarrowerBoundRatio) * incumbent.get_bound_ns();
 }
 
+/// Returns whether `label` is so old at `time` that a relay without a parent claims the root.
+[[nodiscard]] inline bool is_claim_due(const Label& label, ReferenceTime time) {
+  return is_frozen(label, time + kLeaseDuration);
+}
+
 /// Returns the label with which a relay without a parent claims the root at `time`. Relays that
 /// lose one grandmaster have equal labels, so none could follow another. The claim orders them by
-/// depth and then by `identity`. It is made only once, before `label` freezes: a later one would
-/// put the relay above a former parent, to which it could then not return.
+/// depth and then by `identity`. If the relay `had_parent` when the claim was due, it makes none
+/// once `label` is frozen: that would put it above that parent, to which it could then not return.
+/// Otherwise it claims even after a pause, because its clients have claimed meanwhile.
 [[nodiscard]] inline std::optional<Label> find_root_claim(const Label& label, ReferenceTime time,
-                                                          std::uint64_t identity) {
+                                                          std::uint64_t identity, bool had_parent) {
   constexpr int kMaxDepth = 64;
   constexpr int kIdentityCount = 9973;  // A prime. All claims lead by less than 1 ms.
-  if (label.hop_count >= kMaxDepth || is_frozen(label, time) ||
-      !is_frozen(label, time + kLeaseDuration))
+  if (label.hop_count >= kMaxDepth || !is_claim_due(label, time) ||
+      (had_parent && is_frozen(label, time)))
     return std::nullopt;
   const Duration lead{(kMaxDepth - label.hop_count) * kIdentityCount +
                       static_cast<int>(identity % kIdentityCount)};

@@ -83,7 +83,9 @@ TEST_F(PublishedClockTest, RadioLeavesItsRateToTransmitButStaysNearItsEstimate) 
   EXPECT_EQ(count_transmissions(false, 40), 0);
   EXPECT_EQ(count_transmissions(true, 40), 40);
   // It leaves its estimate at 11 ppb while it transmits, and returns at 38 ppb.
-  EXPECT_NEAR(count_transmissions(true, 1000), 1000 * 38.0 / (38 + 11), 40);
+  const int transmit_count = count_transmissions(true, 10'000);
+  EXPECT_GT(transmit_count, 7500);
+  EXPECT_LT(transmit_count, 8000);
 }
 
 TEST_F(PublishedClockTest, SlewEndsWithoutAnotherUpdate) {

@@ -96,6 +96,9 @@ def test_median_violation_count_over_seeds(name, promise, max_median, seed_count
     [
         ("timing-dependent/sweep-3-2221", {"relock": 19}, 100, 4),
         ("broken-limits/own-step-in-cut-off-ring", {"relock": 1}, 8, 6),
+        ("timing-dependent/slow-spoof-seen-by-one-relay", {"bound": 1}, 0, 8),
+        ("timing-dependent/repaired-relay-stays-refused", {"relock": 24}, 0, 4),
+        ("timing-dependent/surveyed-chain-with-kernel-timestamps", {"relock": 3}, 0, 4),
     ],
 )
 def test_open_bug_shows_only_with_few_packet_timings(

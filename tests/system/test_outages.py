@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from lab_commands import simulate_scenario
+from lab_commands import read_trace, simulate_scenario
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -38,6 +38,14 @@ def test_radios_do_not_move_to_a_slowly_spoofed_standby(seed, tmp_path):
     assert {key for key, count in report["violations"].items() if count} <= {"relock"}
 
 
+def test_tcxo_relays_do_not_move_to_a_slowly_spoofed_standby(tmp_path):
+    scenario = "timing-dependent/slow-spoof-of-standby-with-tcxos.toml"
+    report = simulate_scenario(scenario, tmp_path, expected_status=None)
+    assert {key for key, count in report["violations"].items() if count} <= {"relock"}
+    if report["max_abs_error_ns"] > 1500:
+        pytest.xfail("a TCXO that drifts with the spoofed grandmaster supports it")
+
+
 def test_a_wrong_choice_between_drifting_grandmasters_gives_no_lock(tmp_path):
     report = simulate_scenario("outages/slow-spoof-mirrored.toml", tmp_path)
     assert report["max_abs_error_ns"] > 5000
@@ -55,3 +63,9 @@ def test_relays_hold_over_on_one_root(seed, tmp_path):
     assert len([name for name, _, parent in rows if parent == "-"]) == 1
     errors_ns = [int(error_ns) for _, error_ns, _ in rows]
     assert max(errors_ns) - min(errors_ns) <= 300
+
+
+def test_relay_returns_to_a_parent_that_was_paused_when_its_claim_was_due(tmp_path):
+    simulate_scenario("outages/root-paused-at-its-claim.toml", tmp_path, "--trace", "relay-1")
+    rows = read_trace(tmp_path)
+    assert {row.parent for row in rows if 50 < row.time_s < 52 or row.time_s > 62} == {"relay-0"}
