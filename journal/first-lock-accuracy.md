@@ -102,7 +102,7 @@ For the second part, the wait for two weighted sources is the cheapest candidate
 | `ChainLimitsTest` | The slack is the same before and after: medians of 32 seeds agree within 1 ns. But the best of 32 seeds allowed a bound up to 2 ns wider, and in the paused case only 1 seed met the limit. It now limits the mean of 16 seeds, 0.6 to 1.4 ns above its value, and checks all 16 for violations |
 | `FalseEdits` | As strict: it tests the checker's excuse, and its assertion is the same |
 | cold-front | The mean of 16 seeds was 0.920 before the change and 0.918 after. Later changes give 0.966, and 0.930 on seed 1, so the limit on that seed is restored |
-| `late-step-detection-in-burst` | It asserts that a known failure exists, with the same ceiling. How often that failure occurs was not compared |
+| `late-step-detection-in-burst` | It asserts that a known failure exists, with the same ceiling. Its present step shows it on 11 of 21 seeds before and after. Seed 104 now also has a false bound for 0.1 s, which is undetectable, and absent without the 128 Hz |
 
 24 relays below one parent return from a power cut, beside 14 radios. Each case ran with and without the 128 Hz, on two seeds. No radio lost its lock or stopped transmitting.
 
