@@ -127,10 +127,15 @@ std::uint32_t compute_digest(const Declarations& declarations) {
   return checksum.checksum();
 }
 
-/// Null if the file has none.
+std::string make_digest_path(const std::string& path) { return path + '.' + kDigestKey; }
+
+/// Null if neither the file nor the symbolic link beside it has one.
 nlohmann::json read_digest(const std::string& path) {
   auto json = nlohmann::json::parse(read_input_file(path, kMaxStateFileSize), nullptr, false);
-  return json.is_object() ? json[kDigestKey] : nullptr;
+  if (json.is_object() && json.contains(kDigestKey)) return json[kDigestKey];
+  std::error_code error;
+  const std::string target = std::filesystem::read_symlink(make_digest_path(path), error);
+  return error ? nlohmann::json{} : nlohmann::json::parse(target, nullptr, false);
 }
 
 }  // namespace
@@ -199,6 +204,7 @@ void save_state_file(const std::string& path, const SavedState& state) {
   generate_file_durably(path, [&](const std::filesystem::path& new_path) {
     return format_state_file(state, read_file_id(new_path));
   });
+  unlink(make_digest_path(path).c_str());
 }
 
 bool extend_state_file(const std::string& path, const SavedState& state) try {
@@ -214,7 +220,13 @@ bool extend_state_file(const std::string& path, const SavedState& state) try {
 
 bool mark_legacy_file(const std::string& path, const SavedState& measurements,
                       const Declarations& declarations) try {
-  if (read_digest(path) == compute_digest(declarations)) return true;
+  const nlohmann::json digest = read_digest(path);
+  if (digest == compute_digest(declarations)) return true;
+  // A symbolic link needs no data block, which a copy-on-write file system needs for any write.
+  if (digest.is_null() && symlink(std::to_string(compute_digest(declarations)).c_str(),
+                                  make_digest_path(path).c_str()) == 0) {
+    return true;
+  }
   auto json = nlohmann::json::parse(format_state_file(measurements));
   for (const char* key : {"declarations", "integrity", "edits", "file_id"}) json.erase(key);
   json[kDigestKey] = compute_digest(declarations);

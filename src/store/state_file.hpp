@@ -27,8 +27,9 @@ void save_state_file(const std::string& path, const SavedState& state);
 /// Appends spaces to the existing file until it is as long as the text of `state`. Returns false on
 /// failure, which leaves its contents valid.
 [[nodiscard]] bool extend_state_file(const std::string& path, const SavedState& state);
-/// Rewrites a file of release 0.6.0 or earlier in place, with its `measurements` and a digest of
-/// `declarations`, unless it has that digest. Returns false on failure, which can leave it damaged.
+/// Gives a file of release 0.6.0 or earlier a digest of `declarations`. The first one is a symbolic
+/// link beside it, until the next save. Otherwise it rewrites the file in place, with the digest
+/// and its `measurements`. Returns false on failure, which can leave it damaged.
 [[nodiscard]] bool mark_legacy_file(const std::string& path, const SavedState& measurements,
                                     const Declarations& declarations);
 /// Returns whether such a file has no digest yet, or that of `declarations`.

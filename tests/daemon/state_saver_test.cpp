@@ -128,7 +128,23 @@ TEST_F(LegacyStateFileTest, FullDiskKeepsNoCalibrationOfACorrectedLimit) {
   EXPECT_EQ(state.frequency_ppb, 7);
 }
 
+TEST_F(LegacyStateFileTest, UnwritableFileKeepsTheCalibrationUntilALimitIsCorrected) {
+  for (int start_count = 0; start_count < 2; ++start_count)
+    ASSERT_EQ(run_saver(0).calibrations.size(), 1);
+  config.node.parents[0].path.max_asymmetry_change_ns = 900;
+  EXPECT_TRUE(load_saved_state(config).calibrations.empty());
+  EXPECT_TRUE(run_saver(0).calibrations.empty());
+}
+
+TEST_F(LegacyStateFileTest, SaveRemovesTheLinkWithTheDigest) {
+  run_saver(0);
+  ASSERT_TRUE(std::filesystem::is_symlink(directory / "state.digest"));
+  EXPECT_EQ(run_saver(1 << 20).calibrations.size(), 1);
+  EXPECT_FALSE(std::filesystem::is_symlink(directory / "state.digest"));
+}
+
 TEST_F(LegacyStateFileTest, UnwritableFileWithoutADigestIsDeleted) {
+  std::filesystem::create_directory(directory / "state.digest");
   EXPECT_TRUE(run_saver(0).calibrations.empty());
   EXPECT_FALSE(std::filesystem::exists(config.state_file_path));
 }
