@@ -148,10 +148,12 @@ void SourceBound::review_repair(MonotonicTime now) {
   refused.refusal.record_offset(set, compute_margin_ns(), *expected_set);
 }
 
+// An exchange after the set is link-only, so `served_` may describe an earlier oscillator epoch.
 TimeSet SourceBound::compute_unaged_set() const {
-  const std::optional<LinkSet> link_set = link_ && polygon_ && !record_.followed_set
-                                              ? link_->compute_set(link_->get_exchange_time())
-                                              : std::nullopt;
+  const bool has_matching_link = link_ && polygon_ && !record_.followed_set &&
+                                 link_->get_exchange_time() <= record_.set.value().get_anchor();
+  const std::optional<LinkSet> link_set =
+      has_matching_link ? link_->compute_set(link_->get_exchange_time()) : std::nullopt;
   return link_set ? compose_link(*link_set) : record_.followed_set.value_or(record_.set.value());
 }
 

@@ -131,6 +131,30 @@ TEST_F(Ts2phcLog, LogWithoutOptionsIsComparedWithTheLeapTable) {
   EXPECT_THAT(send_pulses(1, 3).loss_reason, HasSubstr("tzdata"));
 }
 
+// ts2phc reads 23:59:60 as 23:59:59, and has no time of day in either of those seconds.
+TEST_F(Ts2phcLog, LogWithoutOptionsGivesNoWrongSecondAtALeapSecond) {
+  constexpr int kLeapSecond = 60;
+  for (int first_s = kLeapSecond - 6; first_s <= kLeapSecond + 3; ++first_s) {
+    parser = Ts2phcParser({.leaps = {{kStartTime - 24h, 37}, {kStartTime + kLeapSecond * 1s, 38}}});
+    for (int second = first_s; second <= kLeapSecond + 6; ++second) {
+      const bool is_ambiguous = second == kLeapSecond || second == kLeapSecond + 1;
+      receiver_error = second > kLeapSecond ? -1s : 0s;
+      send_rmc((second - 1) * 1s, 100ms);
+      elapsed = second * 1s;
+      stamp_edge(elapsed);
+      std::ignore = parse_message(fmt::format("nmea delay: {} ns", -rmc_time.count()));
+      const FeederEvent event =
+          parse_message(is_ambiguous ? "nmea: utc time stamp is ambiguous" : "/dev/ptp0 offset 0");
+      // Only earlier pulses give the second of an ambiguous one.
+      EXPECT_TRUE(is_accepted(event) || (is_ambiguous && first_s >= kLeapSecond - 3))
+          << first_s << ' ' << second << ' ' << event.loss_reason;
+      if (is_accepted(event)) {
+        EXPECT_EQ(get_offset(event), 0s) << first_s << ' ' << second;
+      }
+    }
+  }
+}
+
 TEST_F(Ts2phcLog, LogWithoutOptionsGivesNoSecondEdge) {
   parser = {};
   nmea_delay = 0s;
