@@ -52,3 +52,42 @@ So it is in index 10308 of `sweep --seed 880123`: the oracle finds that conflict
 A relay starts with a false `delay_asymmetry_ns` of d on its only source. Take that world, and move the relay's oscillator by d: the declaration is now true, and the links to its clients have an
 undeclared asymmetry of d. No timestamp changes anywhere. In the second world the relay has a working path within its limits and must lock, and in the first it must not.
 A forwarded objection cannot help, because it exists in both. `FalseLimitTest.RelayCannotTellItsOwnFalseOffsetFromThatOfAClient` runs both worlds.
+
+## Independent tests
+
+### A ramp on a changeable route
+
+A route's proofs come from the link's own set and from the node's. When a ramp compresses those, the limits rise and the margin falls with the set, from 246 to -55,672 ns in
+`ramp-on-lost-calibration`. So rule 10 saw no deficit. It also restored at most the narrowest width since the set began, which after a partition is the calibrated one.
+
+The table counts `bound` violations on one radio, at six ramps from -100 to 50 ppb/s.
+
+| Option | That scenario | Ramp as GNSS ends | After a partition of 60 s | Of 200 s | Cost within the limits |
+|---|---|---|---|---|---|
+| Before | 1 | 2 | 5 | 6 | |
+| The own set proves no more than the highest earlier limit | 0 | 0 | 5 | 6 | `receiver-lost-before-calibration` transmits 47% instead of 96% |
+| That ceiling falls to what an unqueued packet proves | 0 | Not run | Not run | 2 of 2 | Not run. The node's set raises the limits too |
+| **Restore the width that the set has kept for a horizon** | 0 | 2 | 0 | 2 | None in 11 scenarios of changeable routes |
+| That, and no proof beyond a verified calibration | 0 | 0 | Not run | 2 | A link is not calibrated again after a route flap |
+
+The four that remain are [open](bugs/slow-ramp-after-partition.md).
+
+### Two more limits
+
+- **Indices 6147 and 7449 of `--lifecycle dated --seed 361001`.** The oracle takes a link-only reply to carry its sender's knowledge, but an unlocked relay must serve no time.
+  Move both relays and their client by the false asymmetry: every limit is then true, if the unlocked relay declares a wider one, and the client gets the same timestamps and must lock.
+  `FalseLimitTest.UnlockedParentCannotRevealTheFalseLimitOfAnother` runs both worlds. A delayed first lock would not help: that relay may never lock, and the client of 6147 has locked before.
+  A request with the client's time, to which the unlocked relay could object, would. It needs a new wire field, and was not built.
+- **Index 3988 of `--seed 361002`.** The PHC steps back before the restart, so the time and the bound are right. The restored page is that of a crash at the time of the backup, after which
+  the holdover must be healthy. A reset count in the state file would reveal this restore, but not a snapshot of both files, and was not built. `test_fault_scenarios.py` runs both worlds.
+
+The checker still reports all three.
+
+### The five fixes
+
+| Test | Outcome |
+|---|---|
+| 60 trees below two grandmasters at opposite error limits, with faults | **6 false alarms**, 5 of them lasting. After a standby's power cycle, the joint polygon composed its link-only exchanges with the time that it had served on its previous oscillator. Now 0 |
+| A 0.6.0 state file that allows no write, as on a full copy-on-write disk | **Deleted**, although no limit had changed. The first digest is now a symbolic link, which needs no data block |
+| A feeder that joins at each of ten seconds around a leap second | No wrong second |
+| Refutations of 257 s, 1,024 s, -1,000 s and 1,024 weeks (`run`) | Covered below a denial |

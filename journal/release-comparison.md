@@ -34,7 +34,7 @@ Five detectable ones differ. On four more packet seeds, three of them are chance
 | Index | Cause |
 |---|---|
 | 331 | A queue outlasts `floor_window_s` from the start. A link-only session surveys inside it, where 0.7.0 was still denied. That is the survey's stated limit, met sooner |
-| 231 | A relay's own frequency ramps at 29 ppb/s. Its link breaks, and a changeable route then loses its calibration, so the set is 28 µs wide. The ramp compresses it for 50 s before it empties. 0.7.0 kept the calibration, and broke every 20 s. By reading, rule 10 sees no lack of width, because the route tracker takes the compressed set for a proof and lowers the margin with it. It is open: `known-failures/ramp-on-lost-calibration` |
+| 231 | A relay's own frequency ramps at 29 ppb/s. Its link breaks, and a changeable route then loses its calibration, so the set is 28 µs wide. The ramp compresses it for 50 s before it empties. 0.7.0 kept the calibration, and broke every 20 s. By reading, rule 10 sees no lack of width, because the route tracker takes the compressed set for a proof and lowers the margin with it. It is [fixed](last-wrong-times.md#independent-tests): `broken-limits/ramp-on-lost-calibration` |
 
 ## The reproductions of earlier bugs
 

@@ -185,7 +185,8 @@ TimeSet FaultDetector::widen_for_ramp(const TimeSet& set, MonotonicTime now,
 
 void WidthRestorer::add_source(const FaultDetector& source, bool is_answering) {
   if (is_answering) floor_deficit_ns_ = std::max(floor_deficit_ns_, source.floor_deficit_ns_);
-  source_width_ns_ = std::min(source_width_ns_, source.min_width_ns_);
+  source_width_ns_ = std::min(
+      source_width_ns_, std::max(source.min_width_ns_, source.sustained_width_.get_width_ns()));
   link_deficit_ns_ = std::max(link_deficit_ns_, source.width_deficit_ns_);
 }
 

@@ -7,6 +7,7 @@
 
 #include "integrity/ramp_tracker.hpp"
 #include "integrity/step_tracker.hpp"
+#include "integrity/sustained_width.hpp"
 #include "path/link_bound.hpp"
 
 namespace synctree {
@@ -47,10 +48,13 @@ class FaultDetector {
   /// Takes the width of the link's set, and that which one unqueued exchange gives it.
   /// `floor_width_ns` is that of an exchange at a floor that may be false, and else 0.
   void add_link_width(double width_ns, double unqueued_width_ns, double floor_width_ns) {
+    unqueued_width_ns = std::max(unqueued_width_ns, sustained_width_.get_width_ns());
     floor_deficit_ns_ = std::fdim(floor_width_ns, std::max(width_ns, unqueued_width_ns));
     width_deficit_ns_ = std::fdim(unqueued_width_ns, width_ns);
     has_lost_half_width_ = 2 * width_deficit_ns_ > unqueued_width_ns;
   }
+
+  [[nodiscard]] SustainedWidth& get_sustained_width() { return sustained_width_; }
 
   /// Rule 4. Keeps a joint set, and returns true, while the two sets' middles are far apart.
   [[nodiscard]] bool track_joint_set(const TimeSet& source_set, const TimeSet& own_set);
@@ -100,6 +104,7 @@ class FaultDetector {
   double width_deficit_ns_ = 0;
   double floor_deficit_ns_ = 0;  ///< What the set lacks beyond `width_deficit_ns_`.
   bool has_lost_half_width_ = false;
+  SustainedWidth sustained_width_;
   std::unique_ptr<Compression> compression_;
   std::unique_ptr<PhaseSet<ReferenceTime>> joint_set_;
   std::unique_ptr<StepTracker> step_tracker_;

@@ -144,6 +144,8 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
     }
   }
   narrow_set(now, composed);
+  if (SustainedWidth& width = detector_.get_sustained_width(); width.get_width_ns() > 0)
+    width.limit_width(std::max(link.compute_margin_ns(false) + estimate_round_trip_ns(), 0.0));
   // A round trip below the floor is a timestamp error only until the link contradicts its limits.
   const double margin_ns = link.compute_margin_ns();
   detector_.add_link_width(
@@ -258,6 +260,7 @@ void SourceBound::restart_set() {
   }
   polygon_.reset();
   detector_.discard_joint_set();
+  detector_.get_sustained_width() = {};
   end_compression();
 }
 

@@ -142,6 +142,7 @@ class SourceCombiner {
   [[nodiscard]] bool awaits_set_after_jump() const;
   [[nodiscard]] TimeSet cover_rate_change(TimeSet checkpoint) const;
   /// Widens a set that is narrower than any source's margin.
+  void track_sustained_widths(const SourceBound* active, const TimeSet& own_set);
   [[nodiscard]] TimeSet restore_width(const TimeSet& set);
   [[nodiscard]] TimeSet widen_for_compressions(OscillatorTime now, TimeSet set) const;
   /// Returns what the objections since the last call add to `own_set`.

@@ -22,6 +22,27 @@ TimeSet SourceCombiner::restore_width(const TimeSet& set) {
   return width_restorer_.widen_set(set);
 }
 
+// Rule 10. Another source can narrow the set, and so give the route better proofs.
+void SourceCombiner::track_sustained_widths(const SourceBound* active, const TimeSet& own_set) {
+  for (SourceBound* source : sources_) {
+    if (!source->link_ || source->link_->get_calibration() == nullptr) continue;
+    const LinkBound& link = *source->link_;
+    SustainedWidth& width = source->detector_.get_sustained_width();
+    const auto is_other_evidence = [&](const SourceBound* other) {
+      return other != source && other->is_answering_ && may_narrow(*other);
+    };
+    const std::optional<LinkSet> link_set = link.compute_set(link.get_exchange_time());
+    if (source != active || !link_set || link.find_route_calibration() ||
+        std::ranges::any_of(sources_, is_other_evidence)) {
+      width = {};
+      continue;
+    }
+    width.add_width(std::min({2 * own_set.get_radius_ns(), 2 * link_set->get_radius_ns(),
+                              link.compute_margin_ns() + source->estimate_round_trip_ns()}),
+                    link.get_unqueued_time());
+  }
+}
+
 // Rules 10 and 11. A slow ramp outlasts a suspicion, and compresses the next set too.
 TimeSet SourceCombiner::widen_for_compressions(OscillatorTime now, TimeSet set) const {
   const TimeSet uncovered_set = set;

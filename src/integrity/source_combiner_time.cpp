@@ -119,6 +119,7 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
     served.time = served.time.compute_hull(*cover);
     has_alarm_ = true;
   }
+  track_sustained_widths(active, common_set);
   calibrate_links(active, served.time);
   describe_active_source(now, active, own_set, served);
   return syntonize_result(now.monotonic, {own_set, served});

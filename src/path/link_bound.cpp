@@ -132,9 +132,10 @@ void LinkBound::process_exchange(std::span<const Sample> samples, AcceptedSample
   }
   accepted.insert(accepted.end(), samples.rbegin(), samples.rend());
   exchange_time_ = time;
-  if (survey_ && detect_slot_wait(samples.front())) survey_->discard_candidates();
+  if (detect_slot_wait(samples.front())) survey_->discard_candidates();
   if (!round_trip_ns) return;
   lowest_round_trip_ns_ = std::min(lowest_round_trip_ns_.value_or(kUnlimitedNs), *round_trip_ns);
+  if (*round_trip_ns < *lowest_round_trip_ns_ + kNearFloorNs) unqueued_time_ = time;
   if (is_floor_lowered() &&
       *round_trip_ns <
           std::max(*lowest_round_trip_ns_ + kNearFloorNs,
@@ -180,9 +181,9 @@ bool LinkBound::has_unrefuted_drop(OscillatorTime time) const {
   return dropped_direction_ && time > drop_time_.value() + kMaxDropDuration;
 }
 
-double LinkBound::compute_margin_ns() const {
-  return make_surveyed_constraint({.direction = kDownstream}).limit_ns +
-         make_surveyed_constraint({.direction = kUpstream}).limit_ns;
+double LinkBound::compute_margin_ns(bool is_tracked) const {
+  return make_surveyed_constraint({.direction = kDownstream}, is_tracked).limit_ns +
+         make_surveyed_constraint({.direction = kUpstream}, is_tracked).limit_ns;
 }
 
 void LinkBound::start_surveyed_set() {

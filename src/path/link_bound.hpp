@@ -115,6 +115,8 @@ class LinkBound {
   }
   /// Returns the local time of the exchange that entered the set last.
   [[nodiscard]] OscillatorTime get_exchange_time() const { return exchange_time_; }
+  /// Returns that of the newest one whose round trip was near the lowest, or the minimum time.
+  [[nodiscard]] OscillatorTime get_unqueued_time() const { return unqueued_time_; }
   /// Returns the round trip that the set rests on.
   [[nodiscard]] double get_floor_ns() const;
   /// Returns the lowest round trip of one exchange; empty without one.
@@ -130,8 +132,9 @@ class LinkBound {
   }
   /// Returns whether a floor was refuted, and the next survey has not ended.
   [[nodiscard]] bool has_open_refutation() const { return has_open_refutation_; }
-  /// Returns the width of one exchange's set, less its round trip.
-  [[nodiscard]] double compute_margin_ns() const;
+  /// Returns the width of one exchange's set, less its round trip. Without `is_tracked`, it omits
+  /// the limits of a changeable route.
+  [[nodiscard]] double compute_margin_ns(bool is_tracked = true) const;
   /// Returns whether each direction recently had a packet near the set's edge. If not, a queue
   /// could hide a phase step.
   [[nodiscard]] bool is_confirmed(OscillatorTime now) const;
@@ -228,6 +231,7 @@ class LinkBound {
   double max_floor_ns_ = std::numeric_limits<double>::infinity();
   PerDirection<EdgeContact> edge_contacts_;  ///< The newest packets near the edges.
   OscillatorTime exchange_time_;
+  OscillatorTime unqueued_time_ = OscillatorTime::min();
   /// Of the newest round trip that was near the lowest one, while the floor is lowered.
   OscillatorTime short_exchange_time_;
   Duration exchange_period_ = Duration{1s} / 16;

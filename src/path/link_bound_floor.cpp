@@ -131,7 +131,7 @@ void LinkBound::lower_floor() {
 
 // The set's far edge gives a delay that no request's queueing affects.
 bool LinkBound::detect_slot_wait(const Sample& sample) {
-  return sample.transmit_jitter_ns &&
+  return survey_ && sample.transmit_jitter_ns &&
          slot_waits_.add_sync(
              proven_set_.value().compute_slack_ns(delays_.make_constraint(sample, 0)).high,
              *sample.transmit_jitter_ns);

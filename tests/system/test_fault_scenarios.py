@@ -123,6 +123,28 @@ def test_small_disagreement_of_two_grandmasters_is_covered(seed, tmp_path):
     assert not any(simulate_scenario(scenario, tmp_path, "--seed", seed)["violations"].values())
 
 
+def test_snapshot_from_before_an_undone_reset_gives_the_reads_of_a_crash(tmp_path):
+    """The PHC steps back in both cases. After the crash, the holdover is rightly healthy."""
+    text = (
+        SCENARIO_DIRECTORY / "known-failures/restored-page-hides-reset-in-holdover.toml"
+    ).read_text()
+    snapshot_text = text.replace('"page"]', '"page", "state"], snapshot = true')
+    crash_text = re.sub(r".*restore_files.*\n", "", text).replace("62.409", "61.167")
+    traces = []
+    for status, variant in enumerate(
+        [crash_text.replace("4.128, orderly = true", "5.37"), snapshot_text]
+    ):
+        path = tmp_path / f"{status}.toml"
+        path.write_text(variant)
+        simulate_scenario(path, tmp_path / path.stem, "--trace", "gm-1", expected_status=status)
+        rows = [row for row in read_trace(tmp_path / path.stem) if 67 < row.time_s < 75]
+        assert all(
+            row.state == "locked" and abs(row.error_ns) <= (row.bound_ns or 0) for row in rows
+        )
+        traces.append([(row.time_s, row.error_ns) for row in rows])
+    assert traces[0] == traces[1] != []
+
+
 @pytest.mark.parametrize("seed", range(1, 4))
 def test_client_ports_fail_over_between_ethernet_grandmasters(seed, tmp_path):
     scenario = "faults/ethernet-grandmasters.toml"
