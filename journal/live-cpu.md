@@ -105,3 +105,37 @@ same reports, and a small carrier differs only in the sixth digit of `rms_error_
 2.7 to 3.2 s in the first 4.5 s. None had a violation. They took 22.1 to 22.9 cores with the cold start, and about 19.5 after 30 s; one with 12% steal took 25. The cold start needs more than the machine has,
 so savings of a fifth do not end the void. Untried: an acquiring link that refits for every fourth sample, and a smaller state for each source.
 `simulate` ran carrier's first 60 s at 2.9 times real time there.
+
+## The peak of the cold start, at full size
+
+All figures are `run` of carrier, cut to 14 or 36 s, on quiet 32-vCPU EPYC machines. Busy cores are from `/proc/stat`. The machines differ by about 10%, so compare only within one table.
+
+The machine is saturated for 6 s, takes 26 to 30 cores until 12 s, and 18 to 21 after that. At 1.5 to 3 s, radio hosts have 58% of the CPU time, servers 39% and the sampler 3%.
+The acquisition's fits and histograms take about 10%, and no other function has over 2%. The kernel takes about 3 more cores in the first half second, for the boot.
+
+Each option by itself and combined, at 9b8288b5, one run each:
+
+| Option | Busy cores: 0 to 3 s; peak; 8 to 11 s | Last lock, s | Kept |
+|---|---|---|---|
+| A: an acquiring link refits for every 16th slot instead of every 4th | 30.2; 30.9; 25.6 | 8.5 | No: it changes estimates, and the tests were not run with it |
+| B: a radio measures a link-only standby at 4 Hz | 28.0; 30.9; 26.5 | 10.8 | No: `simulate` also locks 1.9 s later |
+| A and B, two runs | 27.0; 30.3; 26.8 | 10.8 and 11.0 | No |
+| A and C: no 128 Hz for young relays | 26.3; 26.8; 17.3 | 9.4 | No: [first locks](first-lock-accuracy.md) need that rate |
+| A, B and C | 18.9; 22.1; 18.1 | 12.6 | No |
+
+None of these six runs was void, but that machine had no run without an option. **The relays' 128 Hz cost 8 cores** until 12 s, or 20 ms a second for each relay: 154,000 exchanges a second that no bundle can join, and 128 wake-ups a second.
+The guess had been that the radios' fits were the largest cost.
+
+**Kept: a deferred fit.** Each fit of the acquisition replaces the last. So it now runs only when an estimate is read, or when a slot's second sample needs its rate, which is rare in a link's first 3 s at 16 Hz.
+Only the last fit builds the delay model's histogram. The reports of demo, chain-9 and carrier with 1,500 radios (`simulate`) are byte-identical.
+
+| Seeds 1 to 5, alternated | Void | Busy cores in the second second | In the fourth | From 23 to 33 s |
+|---|---|---|---|---|
+| 35808103 | 5 of 5 | 31.3 to 31.8 | 31.6 to 31.9 | |
+| 6f740b44, with the deferred fit | **3 of 5** | 29.9 to 31.6 | 31.7 to 31.9 | 17.9 to 18.3 |
+
+**What stands in the way.** From 3 to 6 s the machine is still full: the relays are at 128 Hz, each radio measures three links at 16 Hz, and parents begin to serve, so the fits are read.
+The excess is small, since two runs were valid, but a margin needs a part of the relays' 8 cores.
+
+`LoadMonitor` counts a process's time before time 0 in its first interval: one report has 1.3 s of running and 3.4 s of waiting in 4.4 s. That makes the first interval
+stricter than the documented rule. It is unchanged, because the machine is saturated in those runs anyway.
