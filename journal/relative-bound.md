@@ -89,6 +89,10 @@ The bound is about 1 µs wider than the true difference, and that difference is 
 and some nodes change to a standby whose lease lasts a few milliseconds longer. They stay there, because no source is usable, and frozen labels can forbid the return.
 Two radios of one subtree then follow the oscillators of two first-level relays. The remedy is in parent choice: one island for all relays that reach each other, or no change to a parent whose lease is ending too.
 
+With the [common holdover](common-holdover.md), seed 203 had a true difference of 191, but a maximum bound of 71,598. Most relays then follow a parent other than their first one.
+One count of detours was 0 on every mixture of first and active parents, and those filled a depth-8 radio's table before the common relay, seven hops up. So that pair fell back to true time.
+With a count for each of the two chains, seeds 201 to 203 have a p99 of 1,176 to 1,295, and maxima of 1,633, 1,891 and 1,744, with true differences of 160, 457 and 274. No other seed was run.
+
 ### Safety
 
 3,500 schedules of the sweep, half of them with `neighbor_pairs` (which needs two radios below a common relay), have no violation of `relative_bound`. Each of the 28 mutants of its terms fails a test.
@@ -103,3 +107,22 @@ A reading of `synctree_read_neighbors` takes 1.8 µs for one neighbour and 6.1 �
 Two radios are never read at one instant. Each keeps its reads, and at the end the neighbour's error is taken as the hull of its two reads around each instant, which are 1/16 s apart.
 A violation is a published interval that misses that hull. It is stricter than a check of the magnitude, and both ends of the interval are public.
 A read takes 24 bytes and 12 for each neighbour, or 2 MB for each radio and hour.
+
+- **A neighbour's false limit counts at the time of its commitment.** Schedule 5551 of seed 361002 had a stopped radio whose page kept a commitment from 0.5 s before the neighbour's correction. Nothing can recall that.
+  A false edit after a commitment no longer excuses it. 1,400 schedules have no violation under this rule.
+- **The excuse for a grandmaster's fault is needed.** When both step, the radios dispute both relays, drop those anchors, and use true time, which was false for 0.1 s. The reading then has no `common_relay`.
+  The excuse is still wider than that, since it also covers readings through a relay. It was not narrowed, because a calibrated link rests on true time. With one faulty grandmaster, no reading needed it in 26 runs.
+
+## Independent test
+
+It found the full table above, the checker's rule, and [a standby's frequency fault](bugs/standby-step-cuts-relative-bound.md). These held:
+
+| Mode | Cases |
+|---|---|
+| `simulate` | Link flaps with PHC resets, also under a pause; power cycles, lost files and restored snapshots of a radio, its relay and its standby; 33 radios with 32 neighbours each, on links with 20% loss and copies up to 5 s late, signed and unsigned |
+| `run` | Steered `i40e`, `mlx5` and `ice` through flaps, and through a kill and a pause around a fast slew |
+| Daemons | A one-sided entry; a relay of 0.7.0; a downgrade; a paused reader's daemon; a deleted, truncated, restored or overwritten page; bad tables |
+| Sanitizers | The unit tests of relations, commitments and simulated pairs |
+
+A radio without neighbours that restarts within 50 ms and then needs a slew of 20 µs locks 0.8 s later than before. Without such a slew, `transmit_ratio` stays 1.
+A restart as a relay keeps the page but not the commitment, which the manual now says.
