@@ -91,3 +91,9 @@ The checker still reports all three.
 | A 0.6.0 state file that allows no write, as on a full copy-on-write disk | **Deleted**, although no limit had changed. The first digest is now a symbolic link, which needs no data block |
 | A feeder that joins at each of ten seconds around a leap second | No wrong second |
 | Refutations of 257 s, 1,024 s, -1,000 s and 1,024 weeks (`run`) | Covered below a denial |
+
+### A wide relay that split its branch's vote
+
+In index 1848 of `sweep --seed 3803`, a radio's parents were a first-level relay with a false offset, a correct one, and a deep relay below the correct one. The deep relay's wide set overlapped both,
+so its half of the branch's vote outvoted the relay whose time it repeats. A set is now cut to the narrowest one of its branch, if they overlap. Within the limits that changes no vote for true time.
+Of six packet seeds, three had a false bound, and none has now: `broken-limits/wide-relay-splits-its-branch`.

@@ -1,6 +1,7 @@
 #include "integrity/majority.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace synctree {
@@ -39,6 +40,20 @@ bool is_tied(std::span<const Vote> votes, Interval majority_ns) {
   return !common_ns;
 }
 
+/// The sources of one branch repeat one time. So one that covers no dispute votes only for the
+/// times that it shares with the narrowest of them, if the two agree.
+std::vector<Vote> narrow_branches(std::span<const Vote> votes) {
+  std::vector<Vote> narrowed(votes.begin(), votes.end());
+  for (Vote& vote : narrowed) {
+    if (vote.branch == 0 || vote.followed_time_ns != vote.time_ns) continue;
+    const Vote& narrowest = *std::ranges::min_element(votes, {}, [&](const Vote& other) {
+      return other.branch == vote.branch ? other.time_ns.get_width() : HUGE_VAL;
+    });
+    vote.time_ns = vote.time_ns.intersect(narrowest.time_ns).value_or(vote.time_ns);
+  }
+  return narrowed;
+}
+
 }  // namespace
 
 void ConflictLog::review_votes(std::span<Vote> votes) {
@@ -64,7 +79,7 @@ void ConflictLog::review_votes(std::span<Vote> votes) {
 
 std::optional<Interval> find_majority(std::span<const Vote> votes) {
   const std::optional<Interval> majority_ns =
-      find_majority_by(votes, &Vote::time_ns, &Vote::branch);
+      find_majority_by(narrow_branches(votes), &Vote::time_ns, &Vote::branch);
   if (!majority_ns || !is_tied(votes, *majority_ns)) return majority_ns;
   return find_majority_by(votes, &Vote::followed_time_ns, &Vote::grandmaster)
       .value_or(*majority_ns);

@@ -25,6 +25,14 @@ TEST(Majority, TieGoesToTheTimeOfMostGrandmasters) {
   EXPECT_EQ(find_majority(votes), kEarlyNs);
 }
 
+TEST(Majority, WideSourceOfABranchDoesNotOutvoteItsNarrowOne) {
+  std::array votes{Vote{.time_ns = kEarlyNs, .branch = 1}, Vote{.time_ns = kBothNs, .branch = 1},
+                   Vote{.time_ns = kLateNs, .branch = 2}};
+  EXPECT_FALSE(find_majority(votes));
+  votes[2].time_ns = kEarlyNs;
+  EXPECT_EQ(find_majority(votes), kEarlyNs);
+}
+
 TEST(Majority, SecondPathToOneGrandmasterBreaksNoTie) {
   const std::array votes{make_vote(kEarlyNs, 1), make_vote(kLateNs, 2),
                          make_covering_vote(kLateNs, 2)};
