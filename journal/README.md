@@ -51,6 +51,8 @@ One file for each decision: the problem, the options with their numbers, and the
 - [Lease and loop rule](lease-and-loop-rule.md)
 - [Acquiring all links at once](parallel-acquisition.md)
 - [The main job at full size, after parallel acquisition](full-size-after-parallel-acquisition.md)
+- [The error of a first lock](first-lock-accuracy.md)
+- [Raw samples across a restart, and the late locks that remain](stored-samples.md)
 - [The tails of a first lock and of a failover](lock-and-failover-tails.md)
 - [Parent choice by a lasting advantage](parent-choice.md)
 - [Rates that follow the need](adaptive-rates.md)
@@ -80,6 +82,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [A key for each link](derived-keys.md)
 - [One interface for sources, and the G.8275.1 client port](source-interface.md)
 - [G.8275.1 serving ports, keys for each network, and replacing ptp4l](ethernet-ports.md)
+- [Third parties in the fleet](third-parties-in-the-fleet.md)
 - [Third-party parents](third-parties.md)
 - [Grants to standard clients](standard-client-grants.md)
 - [Live tests with ptp4l](ptp4l-tests.md)
