@@ -134,8 +134,11 @@ Only the last fit builds the delay model's histogram. The reports of demo, chain
 | 35808103 | 5 of 5 | 31.3 to 31.8 | 31.6 to 31.9 | |
 | 6f740b44, with the deferred fit | **3 of 5** | 29.9 to 31.6 | 31.7 to 31.9 | 17.9 to 18.3 |
 
+On another machine, 6 of 8 more runs of 6f740b44 were void, so **9 of 13** in all. Four of them, all void, had `kYoungLinkRateFactor = 4`, which was meant to give 64 Hz.
+It changes nothing at a relay's base rate of 32 Hz, so the cost of 64 Hz is not measured.
+
 **What stands in the way.** From 3 to 6 s the machine is still full: the relays are at 128 Hz, each radio measures three links at 16 Hz, and parents begin to serve, so the fits are read.
-The excess is small, since two runs were valid, but a margin needs a part of the relays' 8 cores.
+The excess is small, since some runs are valid, but a margin needs a part of the relays' 8 cores.
 
 `LoadMonitor` counts a process's time before time 0 in its first interval: one report has 1.3 s of running and 3.4 s of waiting in 4.4 s. That makes the first interval
 stricter than the documented rule. It is unchanged, because the machine is saturated in those runs anyway.
