@@ -140,5 +140,5 @@ It changes nothing at a relay's base rate of 32 Hz, so the cost of 64 Hz is not 
 **What stands in the way.** From 3 to 6 s the machine is still full: the relays are at 128 Hz, each radio measures three links at 16 Hz, and parents begin to serve, so the fits are read.
 The excess is small, since some runs are valid, but a margin needs a part of the relays' 8 cores.
 
-`LoadMonitor` counts a process's time before time 0 in its first interval: one report has 1.3 s of running and 3.4 s of waiting in 4.4 s. That makes the first interval
-stricter than the documented rule. It is unchanged, because the machine is saturated in those runs anyway.
+`LoadMonitor` counted a process's time before time 0 in its first interval: one report has 1.3 s of running and 3.4 s of waiting in 4.4 s. That mattered once radio hosts
+prepared before time 0. It now takes a baseline there, so the first interval follows the same rule as the others. The counts of void runs above precede that.

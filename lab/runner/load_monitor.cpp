@@ -79,7 +79,15 @@ LoadMonitor::LoadMonitor(const RunContext& context, const ProcessTable& processe
     : scenario_(context.scenario),
       state_(context.state),
       entries_(processes.get_entries()),
-      readings_(entries_.size()) {}
+      readings_(entries_.size()) {
+  // The processes have prepared already, and that time belongs to no interval of the scenario.
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    if (!entries_[index].child) continue;
+    Reading& reading = readings_[index];
+    reading.pid = entries_[index].child->get_pid();
+    reading.usage = read_scheduler_usage(reading.pid).value_or(SchedulerUsage{});
+  }
+}
 
 void LoadMonitor::poll_processes(ScenarioTime now) {
   const double due_count = to_seconds(now) / to_seconds(kReadInterval) * entries_.size();

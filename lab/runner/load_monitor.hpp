@@ -46,6 +46,7 @@ struct LoadStatistics {
 
 class LoadMonitor {
  public:
+  /// Construct it just before scenario time 0.
   LoadMonitor(const RunContext& context, const ProcessTable& processes);
 
   /// Reads the processes that are due, so that each is read every few seconds.
