@@ -142,3 +142,6 @@ The excess is small, since some runs are valid, but a margin needs a part of the
 
 `LoadMonitor` counted a process's time before time 0 in its first interval: one report has 1.3 s of running and 3.4 s of waiting in 4.4 s. That mattered once radio hosts
 prepared before time 0. It now takes a baseline there, so the first interval follows the same rule as the others. The counts of void runs above precede that.
+
+With that baseline (a3721940), **none of five runs was void**: seeds 663201 to 663205, 85 s with a grandmaster's crash, on another quiet machine, alternating with 0.7.0, of whose runs one was void.
+They took 19.5 to 20.6 cores against 24.5 to 25.2, and delivered 1.34 million packets a second against 1.02. No run without the baseline was made on that machine, so its share of the gain is not known.

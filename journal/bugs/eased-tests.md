@@ -33,7 +33,7 @@ The reviewer wrote none of these changes, and measured each with `simulate` or t
 | `suspected-links-outvote`: `relock` 6 to 8 | 8 on its seed; 7, 4, 2 and 8 on seeds 1 to 4 | Cannot be restored. It is a raised ceiling, not a wrong test. Kept, because it was 8 at first, and [the fix that redrew it](late-locks.md) lowered the total of 12 seeds |
 | `longer-route-during-outage`: 2 to 40 rerouted radios | With 2, both miss, but the oracle excuses both. With 40, one miss is avoidable | Accepted: more radios under the same ceiling are stricter, and the old form no longer shows the bug |
 | relay-7 without its state file: 60 to 74 s | 59.7 s on 0.6.0, and 74.0 s now. The radio's lock returns at the same instant, but a bound of 5,005 ns now splits an earlier lock. On seeds 2 to 9, the two differ by at most 0.6 s | Cannot be restored. Accepted as the cost of a safety fix, which widens that bound by about 10 ns. The ceiling is tight |
-| `ChainLimitsTest`: a slack of 11 ns, not 10, for the standard exchange, and 14 for a drifting grandmaster | 10.4 and 13.2 ns. The other cases keep 10, with 9.9 | Cannot be restored. The old limit was wrong: it left no room for [a drift between pulses](drift-between-pulses.md). Both are within 1 ns of the result |
+| `ChainLimitsTest`: a slack of 11 ns, not 10, for the standard exchange, and 14 for a drifting grandmaster | 10.4 and 13.2 ns. The other cases keep 10, with 9.9 | Cannot be restored. The old limit was wrong: it left no room for [a drift between pulses](drift-between-pulses.md). Both are within 1 ns of the result. It now limits [the mean of 16 seeds](../first-lock-accuracy.md) |
 | `SetIsNarrowIfOneDirectionIsRarelyUnqueued`: 140 to 1,100 s | 270 unqueued packets take 1,080 s | The old test required [a bug](survey-takes-queue-for-floor.md). Now 1,090 s, and it asserts a true floor at 140 s again |
 | `LongerRouteNeedsMoreUnqueuedPacketsThanAFirstSurvey`: 200 to 1,000 s | It passes from 910 s | The same. Now 910 s |
 

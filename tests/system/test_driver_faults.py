@@ -96,7 +96,9 @@ def test_relay_serves_after_its_steered_phc_restarts_at_zero(network, kernel, re
 
 def read_oscillator_epochs(daemon):
     """Returns the epochs in the CBOR checkpoints of the daemon's page file."""
-    return set(re.findall(rb"(?s)oscillator_epoch\x1b(.{8})", daemon.page_path.read_bytes()))
+    # The stored samples have a parent's epoch under the same key, but not after `page_epoch`.
+    pattern = rb"(?s)page_epoch\x1b.{8}\x78\x10oscillator_epoch\x1b(.{8})"
+    return set(re.findall(pattern, daemon.page_path.read_bytes()))
 
 
 def test_restart_before_the_first_lock_starts_an_oscillator_epoch(network, kernel, grandmaster):
@@ -214,9 +216,7 @@ def test_link_change_that_the_interface_flags_omit_counts_as_a_jump(network, ker
     start_on_phc(kernel, relay, steer_phc=True).wait_for_status(state="locked")
 
     def read_oscillator_epoch():
-        # Each of the two checkpoints after the page has it as a 64-bit CBOR integer.
-        words = re.findall(rb"oscillator_epoch\x1b(.{8})", relay.page_path.read_bytes(), re.DOTALL)
-        return max(struct.unpack(">Q", word)[0] for word in words)
+        return max(struct.unpack(">Q", word)[0] for word in read_oscillator_epochs(relay))
 
     def change_link_and_count_jumps():
         counter_path.write_text(str(int(counter_path.read_text()) + 1))
