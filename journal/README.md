@@ -1,7 +1,7 @@
 # Journal
 
 One file for each decision: the problem, the options with their numbers, and the wrong guesses. Figures are of the code at that time.
-[bugs/](bugs) has one file for each defect.
+[bugs/](bugs/README.md) has one file for each defect.
 
 ## The bound
 
