@@ -13,7 +13,7 @@ namespace synctree::lab {
 enum class FrameType : std::uint32_t {
   kHello,      ///< `Hello`, the first frame in each direction.
   kKeepAlive,  ///< Empty.
-  kPackets,    ///< A bundle, in `PacketChannel`.
+  kPackets,    ///< A block of `BundleCodec`, in `PacketChannel`.
   kStatus,     ///< `Gateway::Status`, in `PacketChannel`.
   kResend,     ///< Sequence numbers of lost datagrams, in `PacketChannel`.
   kReady,      ///< Empty, to the first host: every process waits for the start.

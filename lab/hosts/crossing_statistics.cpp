@@ -72,9 +72,10 @@ void CrossingStatistics::merge(const CrossingStatistics& other) {
   max_clock_skew = std::max(max_clock_skew, other.max_clock_skew);
   max_status_age = std::max(max_status_age, other.max_status_age);
   sent_packet_count += other.sent_packet_count;
-  sent_byte_count += other.sent_byte_count;
+  channel.datagram_count += other.channel.datagram_count;
+  channel.byte_count += other.channel.byte_count;
+  channel.retransmission_count += other.channel.retransmission_count;
   dropped_bundle_count += other.dropped_bundle_count;
-  retransmission_count += other.retransmission_count;
   lost_packet_count += other.lost_packet_count;
   late_packet_count += other.late_packet_count;
   cpu_time += other.cpu_time;

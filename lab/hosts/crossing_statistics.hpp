@@ -34,6 +34,13 @@ class LatencyHistogram {
   Duration maximum_{};
 };
 
+/// What this host sent to the others with UDP, statuses and retransmissions included.
+struct ChannelCounters {
+  std::uint64_t datagram_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t retransmission_count = 0;
+};
+
 struct CrossingStatistics {
   LatencyHistogram latencies;
   Duration slow_time{};    ///< In windows whose median latency was over the limit.
@@ -42,12 +49,11 @@ struct CrossingStatistics {
   Duration max_clock_skew{};  ///< Against any other host.
   Duration max_status_age{};  ///< Of the newest status from any host. It shows a partition.
   std::uint64_t sent_packet_count = 0;
-  std::uint64_t sent_byte_count = 0;
+  ChannelCounters channel;
   std::uint64_t dropped_bundle_count = 0;  ///< By this host's kernel, before the gateway read them.
-  std::uint64_t retransmission_count = 0;
-  std::uint64_t lost_packet_count = 0;    ///< On their way to this host.
-  std::uint64_t late_packet_count = 0;    ///< Received after over `kMaxTailLatency`.
-  std::optional<HostIndex> worst_sender;  ///< It sent most of the lost and late packets.
+  std::uint64_t lost_packet_count = 0;     ///< On their way to this host.
+  std::uint64_t late_packet_count = 0;     ///< Received after over `kMaxTailLatency`.
+  std::optional<HostIndex> worst_sender;   ///< It sent most of the lost and late packets.
   /// A host that lost too many packets to this one, however small its share of the traffic.
   std::optional<HostIndex> lossy_sender;
   Duration cpu_time{};

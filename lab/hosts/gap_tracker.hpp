@@ -30,6 +30,9 @@ class GapTracker {
     return true;
   }
 
+  /// Call it only after a datagram has been accepted.
+  [[nodiscard]] std::uint64_t get_newest_sequence() const { return next_sequence_ - 1; }
+
   /// Returns the sequence numbers to request at `now`.
   [[nodiscard]] std::vector<std::uint64_t> take_requests(MonotonicTime now) {
     std::vector<std::uint64_t> sequences;

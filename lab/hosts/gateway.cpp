@@ -39,12 +39,11 @@ void Gateway::collect_frames(PacketChannel& channel) {
                            while (const auto packet = take_packet(bundle)) {
                              if (packet->header.destination_node >= node_hosts_.size()) continue;
                              const HostIndex host = node_hosts_[packet->header.destination_node];
-                             channel.queue_bytes(host, FrameType::kPackets, packet->bytes);
+                             channel.queue_packet(host, packet->bytes);
                              // A host discards packets until it has started.
                              if (packet->header.egress_time >= kBootDuration)
                                ++peers_[host].sent_count;
                              ++statistics_.sent_packet_count;
-                             statistics_.sent_byte_count += packet->bytes.size();
                            }
                          });
   const ScenarioTime now = read_true_time(state_);
@@ -56,23 +55,23 @@ void Gateway::collect_frames(PacketChannel& channel) {
     latency_window_end_ = now + kLatencyWindow;
     statistics_.add_window(std::exchange(window_latencies_, {}));
   }
-  queue_statuses(now, channel);
+  send_statuses(now, channel);
 }
 
-void Gateway::queue_statuses(ScenarioTime now, PacketChannel& channel) {
+void Gateway::send_statuses(ScenarioTime now, PacketChannel& channel) {
   // The hosts take turns, because a write to each of them at once would hold back the packets.
   const std::uint64_t due_count = std::max(now, ScenarioTime{}) * peers_.size() / kStatusInterval;
   if (status_count_ >= due_count) return;
   if (due_count > peers_.size()) status_count_ = std::max(status_count_, due_count - peers_.size());
   statistics_.cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID);
-  statistics_.retransmission_count = channel.get_retransmission_count();
+  statistics_.channel = channel.get_counters();
   Status status{.time = now, .clock_skew = clock_skew_, .progress = checker_.get_progress()};
   for (; status_count_ < due_count; ++status_count_) {
     const auto host = static_cast<HostIndex>((own_index_ + status_count_) % peers_.size());
     if (host == own_index_) continue;
     status.min_delay = peers_[host].min_delay;
     status.packet_count = peers_[host].sent_count;
-    channel.queue_bytes(host, FrameType::kStatus, serialize_values(status));
+    channel.send_status(host, serialize_values(status));
   }
 }
 

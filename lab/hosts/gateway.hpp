@@ -19,7 +19,7 @@ class Gateway {
   Gateway(SharedState& state, const Checker& checker, std::span<const HostIndex> node_hosts,
           std::size_t host_count, HostIndex own_index, Duration clock_skew);
 
-  /// Queues what the nodes have sent, and a periodic status.
+  /// Queues what the nodes have sent, and sends a periodic status.
   void collect_frames(PacketChannel& channel);
   /// Takes a frame of the channel. Frames may be lost or reordered.
   void handle_frame(HostIndex host, const Frame& frame);
@@ -51,7 +51,7 @@ class Gateway {
     std::uint64_t late_count = 0;  ///< Received after over `kMaxTailLatency`.
   };
 
-  void queue_statuses(ScenarioTime now, PacketChannel& channel);
+  void send_statuses(ScenarioTime now, PacketChannel& channel);
   void handle_status(Peer& peer, const Status& status, ScenarioTime now);
   void forward_packets(Peer& peer, std::span<const std::uint8_t> bundle, ScenarioTime now);
 

@@ -12,13 +12,11 @@ namespace synctree::lab {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
-/// Packets wait this long for others to share their write.
+/// Packets wait this long for others to share a wake-up.
 constexpr Duration kPacketInterval = 2ms;
 /// While packets cross, the connections carry only keep-alives and the end of the run.
 constexpr Duration kQuietConnectionInterval = 20ms;
 constexpr int kHighestPriority = -20;
-/// Limits a host to 10,000 writes a second, however many hosts there are.
-constexpr Duration kMinTimePerWrite = 100us;
 constexpr Duration kKeepAliveInterval = 1s;
 constexpr Duration kSilenceTimeout = 10s;
 /// A host sends no keep-alive while it plans the run and creates its checker.
@@ -125,9 +123,7 @@ void HostMesh::exchange_packets() {
   if (gateway_ == nullptr) return;
   gateway_->deliver_packets();
   gateway_->collect_frames(channel);
-  if (const MonotonicTime now = read_monotonic_time(); now >= send_time_) {
-    send_time_ = now + channel.send_datagrams() * kMinTimePerWrite;
-  }
+  channel.send_datagrams();
 }
 
 void HostMesh::send_frames() {

@@ -79,7 +79,6 @@ class HostMesh {
   std::optional<PacketChannel> channel_;  ///< Absent with one host.
   Gateway* gateway_ = nullptr;
   MonotonicTime keep_alive_time_;
-  MonotonicTime send_time_;  ///< Of the next datagrams.
   std::jthread thread_;
 };
 

@@ -14,8 +14,10 @@ constexpr int kMaxBatchCount = 64;
 /// Holds a second of all traffic between one host and the others. The kernel limits it to
 /// net.core.rmem_max.
 constexpr int kSocketBufferSize = 64 << 20;
-/// A later packet is of no use to its node.
-constexpr Duration kRetentionTime = 250ms;
+/// Packets wait this long for others to share their datagram, which also compresses better.
+constexpr Duration kMinSendInterval = 4ms;
+/// Limits a host to 10,000 writes a second, however many hosts there are.
+constexpr Duration kMinTimePerWrite = 100us;
 /// These sequence numbers fit any MTU.
 constexpr std::size_t kMaxRequestLength = 64;
 
@@ -60,52 +62,66 @@ PacketChannel::PacketChannel(std::vector<HostAddress> hosts, HostIndex own_index
                                  address.text, std::strerror(errno)));
   }
   for (const Connection& connection : connections) {
-    peers_.push_back({std::min(connection.read_segment_size(), kMaxBundleSize)});
+    const std::size_t max_datagram_size =
+        std::clamp(connection.read_segment_size(), sizeof(DatagramHeader), kMaxBundleSize);
+    peers_.push_back({max_datagram_size - sizeof(DatagramHeader)});
   }
 }
 
-void PacketChannel::queue_bytes(HostIndex host, FrameType type,
-                                std::span<const std::uint8_t> bytes) {
-  Peer& peer = peers_[host];
-  std::deque<Datagram>& datagrams = peer.datagrams;
-  if (datagrams.size() == peer.sent_count || type != FrameType::kPackets ||
-      datagrams.back().type != type ||
-      datagrams.back().bytes.size() + bytes.size() > peer.max_datagram_size) {
-    const DatagramHeader header{type, own_index_, peer.first_sequence + datagrams.size()};
-    datagrams.push_back({type, read_monotonic_time(), serialize_values(header)});
-  }
-  datagrams.back().bytes.insert(datagrams.back().bytes.end(), bytes.begin(), bytes.end());
+void PacketChannel::queue_packet(HostIndex host, std::span<const std::uint8_t> packet) {
+  std::vector<std::uint8_t>& bundle = peers_[host].bundle;
+  bundle.insert(bundle.end(), packet.begin(), packet.end());
 }
 
-int PacketChannel::send_datagrams() {
+void PacketChannel::send_status(HostIndex host, std::span<const std::uint8_t> status) {
+  send_packets(host);
+  send_frame(host, {FrameType::kStatus, status});
+}
+
+void PacketChannel::send_datagrams() {
   const MonotonicTime now = read_monotonic_time();
+  for (HostIndex host = 0; host < peers_.size(); ++host) request_lost_datagrams(host, now);
+  if (now < send_time_) return;
   int host_count = 0;
   for (HostIndex host = 0; host < peers_.size(); ++host) {
-    Peer& peer = peers_[host];
-    request_lost_datagrams(host, now);
-    if (peer.sent_count < peer.datagrams.size()) ++host_count;
-    while (peer.sent_count < peer.datagrams.size()) {
-      send_datagram(host, peer.datagrams[peer.sent_count++].bytes);
-    }
-    for (; peer.sent_count > 0 && now - peer.datagrams.front().queue_time > kRetentionTime;
-         --peer.sent_count) {
-      peer.datagrams.pop_front();
-      ++peer.first_sequence;
-    }
+    if (peers_[host].bundle.empty()) continue;
+    ++host_count;
+    send_packets(host);
   }
-  return host_count;
+  if (host_count > 0) send_time_ = now + std::max(kMinSendInterval, host_count * kMinTimePerWrite);
+}
+
+void PacketChannel::send_packets(HostIndex host) {
+  Peer& peer = peers_[host];
+  codec_.compress_bundle(peer.bundle, peer.max_block_size, [&](auto block) {
+    send_frame(host, {FrameType::kPackets, block});
+  });
+  peer.bundle.clear();
+}
+
+void PacketChannel::send_frame(HostIndex host, const Frame& frame) {
+  SendHistory& history = peers_[host].history;
+  std::vector<std::uint8_t> bytes =
+      serialize_values(DatagramHeader{frame.type, own_index_, history.get_next_sequence()});
+  bytes.insert(bytes.end(), frame.payload.begin(), frame.payload.end());
+  send_datagram(host, bytes);
+  history.add_datagram(std::move(bytes), read_monotonic_time());
 }
 
 void PacketChannel::send_datagram(HostIndex host, std::span<const std::uint8_t> bytes) {
   ::sendto(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT, hosts_[host].get_address(),
            hosts_[host].size);
+  ++counters_.datagram_count;
+  counters_.byte_count += bytes.size();
 }
 
 void PacketChannel::request_lost_datagrams(HostIndex host, MonotonicTime now) {
-  const std::vector<std::uint64_t> sequences = peers_[host].gaps.take_requests(now);
+  GapTracker& gaps = peers_[host].gaps;
+  const std::vector<std::uint64_t> sequences = gaps.take_requests(now);
   for (std::size_t index = 0; index < sequences.size();) {
     ByteWriter writer;
-    writer.transfer_values(DatagramHeader{FrameType::kResend, own_index_});
+    writer.transfer_values(
+        DatagramHeader{FrameType::kResend, own_index_, gaps.get_newest_sequence()});
     do {
       writer.transfer_values(sequences[index++]);
     } while (index < sequences.size() && index % kMaxRequestLength != 0);
@@ -113,14 +129,16 @@ void PacketChannel::request_lost_datagrams(HostIndex host, MonotonicTime now) {
   }
 }
 
-void PacketChannel::resend_datagrams(HostIndex host, std::span<const std::uint8_t> request) {
-  const Peer& peer = peers_[host];
+void PacketChannel::resend_datagrams(const DatagramHeader& header,
+                                     std::span<const std::uint8_t> request) {
+  const MonotonicTime now = read_monotonic_time();
   for (constexpr std::size_t kSize = sizeof(std::uint64_t); request.size() >= kSize;
        request = request.subspan(kSize)) {
-    const auto index = deserialize_value<std::uint64_t>(request.first(kSize)) - peer.first_sequence;
-    if (index >= peer.sent_count) continue;
-    send_datagram(host, peer.datagrams[index].bytes);
-    ++retransmission_count_;
+    const auto bytes = peers_[header.sender].history.take_retransmission(
+        deserialize_value<std::uint64_t>(request.first(kSize)), header.sequence, now);
+    if (bytes.empty()) continue;
+    send_datagram(header.sender, bytes);
+    ++counters_.retransmission_count;
   }
 }
 
@@ -130,10 +148,11 @@ void PacketChannel::receive_frames(const std::function<void(HostIndex, const Fra
         if (bytes.size() < sizeof(DatagramHeader)) return;
         const auto header = deserialize_value<DatagramHeader>(bytes.first(sizeof(DatagramHeader)));
         if (header.sender >= hosts_.size() || !hosts_[header.sender].is_equal(source)) return;
-        const Frame frame{header.type, bytes.subspan(sizeof header)};
-        if (frame.type == FrameType::kResend) return resend_datagrams(header.sender, frame.payload);
-        if (peers_[header.sender].gaps.accept_sequence(header.sequence))
-          handle(header.sender, frame);
+        std::optional payload = bytes.subspan(sizeof header);
+        if (header.type == FrameType::kResend) return resend_datagrams(header, *payload);
+        if (header.type == FrameType::kPackets) payload = codec_.decompress_block(*payload);
+        if (payload && peers_[header.sender].gaps.accept_sequence(header.sequence))
+          handle(header.sender, {header.type, *payload});
       });
 }
 

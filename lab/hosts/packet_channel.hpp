@@ -1,13 +1,14 @@
 // The UDP socket that carries packets and statuses between hosts. See journal/multi-host-lab.md.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <vector>
 
+#include "lab/hosts/bundle_codec.hpp"
 #include "lab/hosts/connection.hpp"
 #include "lab/hosts/gap_tracker.hpp"
 #include "lab/hosts/host_list.hpp"
+#include "lab/hosts/send_history.hpp"
 #include "lab/shared_state/bundle.hpp"
 
 namespace synctree::lab {
@@ -34,45 +35,44 @@ class PacketChannel {
   PacketChannel(std::vector<HostAddress> hosts, HostIndex own_index,
                 std::span<const Connection> connections);
 
-  /// `bytes` joins the last queued datagram for `host` if `type` is `kPackets` and both fit the
-  /// MTU.
-  void queue_bytes(HostIndex host, FrameType type, std::span<const std::uint8_t> bytes);
-  /// Returns the number of hosts that had queued datagrams. One that the kernel refuses is lost.
-  int send_datagrams();
+  /// `packet` is a `PacketHeader` and its payload.
+  void queue_packet(HostIndex host, std::span<const std::uint8_t> packet);
+  /// Sends the packets that are queued for `host` first, because `status` counts them.
+  void send_status(HostIndex host, std::span<const std::uint8_t> status);
+  /// Sends the packets and the requests that are due. A datagram that the kernel refuses is lost.
+  void send_datagrams();
   /// Ignores a duplicate, and a datagram that is not from the entry of a host.
   void receive_frames(const std::function<void(HostIndex, const Frame&)>& handle);
-  [[nodiscard]] std::uint64_t get_retransmission_count() const { return retransmission_count_; }
+  [[nodiscard]] const ChannelCounters& get_counters() const { return counters_; }
 
  private:
   struct DatagramHeader {
     FrameType type;
     HostIndex sender;
-    std::uint64_t sequence = 0;  ///< Counts the datagrams to one host, except those of `kResend`.
-  };
-
-  struct Datagram {
-    FrameType type;
-    MonotonicTime queue_time;
-    std::vector<std::uint8_t> bytes;
+    /// Counts the datagrams to one host. With `kResend`, it is the newest received from that host.
+    std::uint64_t sequence = 0;
   };
 
   struct Peer {
-    std::size_t max_datagram_size = 0;
-    std::deque<Datagram> datagrams;  ///< Those that were sent recently, and then the queued ones.
-    std::size_t sent_count = 0;      ///< Of `datagrams`.
-    std::uint64_t first_sequence = 0;
+    std::size_t max_block_size = 0;
+    std::vector<std::uint8_t> bundle;  ///< The queued packets.
+    SendHistory history;
     GapTracker gaps;
   };
 
+  void send_packets(HostIndex host);
+  void send_frame(HostIndex host, const Frame& frame);
   void send_datagram(HostIndex host, std::span<const std::uint8_t> bytes);
   void request_lost_datagrams(HostIndex host, MonotonicTime now);
-  void resend_datagrams(HostIndex host, std::span<const std::uint8_t> request);
+  void resend_datagrams(const DatagramHeader& header, std::span<const std::uint8_t> request);
 
   std::vector<HostAddress> hosts_;
   HostIndex own_index_;
   FileDescriptor socket_;
   std::vector<Peer> peers_;  ///< By host index.
-  std::uint64_t retransmission_count_ = 0;
+  MonotonicTime send_time_;  ///< Of the next packets.
+  ChannelCounters counters_;
+  BundleCodec codec_;
   DatagramReader reader_;
 };
 

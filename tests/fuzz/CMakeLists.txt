@@ -18,3 +18,6 @@ endforeach()
 target_link_libraries(sa_file_fuzzer PRIVATE synctree_config)
 target_link_libraries(state_file_fuzzer PRIVATE synctree_daemon)
 target_link_libraries(report_fuzzer PRIVATE synctree_daemon)
+# Linking synctree_lab_hosts would build most of the lab.
+target_sources(bundle_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/lab/hosts/bundle_codec.cpp)
+target_link_libraries(bundle_fuzzer PRIVATE PkgConfig::zstd)
