@@ -40,6 +40,8 @@ DEFAULT_OSCILLATOR_LIMITS = {
     "max_wander_ppb": 100,
 }
 CLASS_TABLE_NAMES = ("oscillator", "link", "burst")
+# Top-level booleans that a scenario does not have.
+FLEET_SWITCH_NAMES = ("derived_keys", "scrape_radios")
 # These describe the network and the run of a scenario that serves as a classes file.
 IGNORED_KEYS = ("node", "event", "radio_scale", "duration_s", "warmup_s")
 
@@ -155,8 +157,9 @@ def read_document(path: Path) -> Table:
     base = read_document(path.parent / document.pop("extends")) if "extends" in document else {}
     tables = {name: base.get(name, {}) | document.get(name, {}) for name in CLASS_TABLE_NAMES}
     check_settings(document | tables, path)
-    if not isinstance(value := document.get("derived_keys", True), bool):
-        raise InputError(f"{path}: derived_keys must be true or false, got {value!r}")
+    for key in FLEET_SWITCH_NAMES:
+        if not isinstance(value := document.get(key, True), bool):
+            raise InputError(f"{path}: {key} must be true or false, got {value!r}")
     if settings := merge_tables(base.get("settings", {}), document.get("settings", {})):
         tables["settings"] = settings
     return base | document | tables

@@ -258,7 +258,7 @@ def create_parser() -> argparse.ArgumentParser:
         command.add_argument(
             "--prometheus-only",
             action="store_true",
-            help="contact no node; Prometheus must then scrape radio-targets.json too",
+            help="contact no node; the plan must then have scrape_radios = true",
         )
     for command in (commission, status, serve):
         command.add_argument(

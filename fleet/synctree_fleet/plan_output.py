@@ -204,13 +204,13 @@ def write_plan(plan: Plan, load_records: RecordLoader | None = None) -> PlanSumm
             functools.partial(write_scenario, plan, document),
             functools.partial(write_prometheus_files, plan),
         ]
-        (edits, notices), summary, obsolete_paths, *_ = run_writers(
+        (edits, notices), summary, obsolete_paths, _, target_notices = run_writers(
             writers, transaction, process_count > 1
         )
     plan.state.planned_edits = edits
     remove_obsolete_files(plan, document, obsolete_paths)
     write_stamp(plan)
-    return summary._replace(text="\n".join([*notices, summary.text]))
+    return summary._replace(text="\n".join([*notices, *target_notices, summary.text]))
 
 
 def format_plan_summary(report: Table) -> str:

@@ -10,6 +10,9 @@ from .plan import Plan
 from .transaction import Transaction
 
 PROMETHEUS_CONFIG_PATH = "prometheus/prometheus.yml"
+TARGETS_PATH = "prometheus/targets.json"
+# The default of `scrape_radios` is true up to this count. Each radio has about 100 series.
+MAX_SCRAPED_RADIO_COUNT = 100
 DEFAULT_LISTEN_ADDRESS = "127.0.0.1:9320"
 SCRAPE_INTERVAL_S = 10
 # For the scrapes of `serve`, each of which starts a refresh if none is running.
@@ -70,18 +73,40 @@ def format_prometheus_config(
     return yaml.safe_dump(config, sort_keys=False)
 
 
-def write_prometheus_files(plan: Plan, transaction: Transaction) -> None:
+def is_scraping_radios(plan: Plan) -> bool:
+    radio_count = sum(
+        node.role == "radio" and not node.third_party for node in plan.inventory.values()
+    )
+    return plan.classes.document.get("scrape_radios", radio_count <= MAX_SCRAPED_RADIO_COUNT)
+
+
+def list_target_notices(plan: Plan) -> list[str]:
+    """Returns a notice if the default removes the radios from the directory's targets."""
+    path = plan.directory / TARGETS_PATH
+    if "scrape_radios" in plan.classes.document or not path.is_file():
+        return []
+    if b'"planned_role": "radio"' not in path.read_bytes() or is_scraping_radios(plan):
+        return []
+    return [
+        f"Prometheus no longer scrapes the radios: there are over {MAX_SCRAPED_RADIO_COUNT}, and "
+        "their parents report their state. Set scrape_radios = true to keep their series."
+    ]
+
+
+def write_prometheus_files(plan: Plan, transaction: Transaction) -> list[str]:
+    """Returns the notices for the operator."""
+    notices, has_radios = list_target_notices(plan), is_scraping_radios(plan)
     # The inventory admits no text that JSON would have to escape.
-    for file_name, has_radios in (("targets.json", False), ("radio-targets.json", True)):
-        targets = [
-            f'{{"targets": ["{format_endpoint(*plan.get_metrics_endpoint(node))}"], '
-            f'"labels": {{"node": "{name}", "planned_role": "{node.role}"}}}}'
-            for name, node in plan.inventory.items()
-            if (node.role == "radio") == has_radios and not node.third_party
-        ]
-        transaction.write_file(f"prometheus/{file_name}", f"[{', '.join(targets)}]")
+    targets = [
+        f'{{"targets": ["{format_endpoint(*plan.get_metrics_endpoint(node))}"], '
+        f'"labels": {{"node": "{name}", "planned_role": "{node.role}"}}}}'
+        for name, node in plan.inventory.items()
+        if (has_radios or node.role != "radio") and not node.third_party
+    ]
+    transaction.write_file(TARGETS_PATH, f"[{', '.join(targets)}]")
     transaction.write_file("prometheus/alerts.yml", format_rules())
     # This file does not depend on the plan, and an operator adds `alerting` to it.
     config_path = plan.directory / PROMETHEUS_CONFIG_PATH
     if not os.path.lexists(config_path) or config_path.lstat().st_size == 0:
         transaction.write_file(PROMETHEUS_CONFIG_PATH, format_prometheus_config())
+    return notices

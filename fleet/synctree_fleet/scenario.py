@@ -5,7 +5,7 @@ import json
 import tomli_w
 
 from .budget import FIBRE_DELAY_PPM_PER_KELVIN
-from .classes import CLASS_TABLE_NAMES, Table
+from .classes import CLASS_TABLE_NAMES, FLEET_SWITCH_NAMES, Table
 from .inventory import Node
 from .plan import Plan
 from .third_party_config import index_third_party_radios
@@ -96,7 +96,7 @@ def format_scenario(plan: Plan, document: Table, depth: int, capped_names: set[s
     } | {
         key: value
         for key, value in document.items()
-        if key not in (*CLASS_TABLE_NAMES, "settings", "derived_keys")
+        if key not in (*CLASS_TABLE_NAMES, "settings", *FLEET_SWITCH_NAMES)
     }
     hop_s = WARMUP_PER_HOP_S
     if any(windows_s) and not settings["commissioned"]:

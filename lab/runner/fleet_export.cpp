@@ -17,7 +17,7 @@ bool is_server(const ScenarioNode& node) { return node.role != Role::kRadio; }
 
 std::string format_classes(const Scenario& scenario, const MetricsEndpoints& endpoints) {
   const toml::table source = toml::parse(scenario.source);
-  toml::table classes;
+  toml::table classes{{"scrape_radios", false}};  // Radios have no metrics port.
   for (const char* key : {"oscillator", "link", "phase_budget_ns", "radio_rate_hz", "relay_rate_hz",
                           "timestamping", "timestamp_quantum_ns", "timestamp_noise_ns"}) {
     if (const toml::node* value = source.get(key)) classes.insert(key, *value);

@@ -113,7 +113,7 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   }
   const TomlTable root = document.get_root();
   // Marks the keys as known. synctree-fleet reads the second from a classes file.
-  for (const char* key : {"extends", "settings", "derived_keys"})
+  for (const char* key : {"extends", "settings", "derived_keys", "scrape_radios"})
     std::ignore = root.find_value(key);
   Scenario scenario{.name = path.stem(), .source = document.format_text()};
   read_settings(root, scenario);

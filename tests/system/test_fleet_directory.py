@@ -1,6 +1,7 @@
 """The plan directory: its key, its lock, and failed writes."""
 
 import itertools
+import json
 import random
 import re
 import shlex
@@ -169,6 +170,28 @@ def test_edits_of_the_prometheus_configuration_are_kept(tmp_path):
     path.write_text(expected := path.read_text() + "alerting: {}\n")
     run_plan(tmp_path, INVENTORY)
     assert path.read_text() == expected
+
+
+@pytest.mark.parametrize(
+    "radio_count, setting, expected_count, expects_notice",
+    [
+        (100, "", 102, False),
+        (101, "", 2, True),
+        (101, "scrape_radios = true", 103, False),
+        (1, "scrape_radios = false", 2, False),
+    ],
+)
+def test_radios_are_targets_of_a_small_fleet(
+    tmp_path, radio_count, setting, expected_count, expects_notice
+):
+    run_plan(tmp_path, INVENTORY)
+    rows = [f"r{index},radio,198.51.100.{index},gm-a gm-b,tcxo,access" for index in range(1, 101)]
+    inventory = INVENTORY + "\n".join(rows[: radio_count - 1])
+    output = run_plan(tmp_path, inventory, setting).stdout
+    assert ("no longer scrapes the radios" in output) == expects_notice
+    targets = json.loads((tmp_path / "plan/prometheus/targets.json").read_text())
+    assert len(targets) == expected_count
+    assert "no longer scrapes" not in run_plan(tmp_path, inventory, setting).stdout
 
 
 def test_directory_has_its_own_copy_of_a_delay_trace(network):

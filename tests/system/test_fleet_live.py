@@ -29,7 +29,8 @@ from monitoring import fetch_http
 
 def test_planned_configurations_lock_with_authentication(network):
     rows = "gm,grandmaster,127.0.0.2,,host,\nradio,radio,127.0.0.3,gm,host,loopback"
-    classes = 'timestamping = "kernel"\nphase_budget_ns = 1e6\n[oscillator.host]\n[link.loopback]'
+    classes = 'timestamping = "kernel"\nphase_budget_ns = 1e6\nscrape_radios = false\n'
+    classes += "[oscillator.host]\n[link.loopback]"
     run_plan(network.directory, f"{HEADER}\n{rows}", classes, expected_status=1)
     prefix = network.create_loopback_namespace()
     paths = {name: network.directory / f"plan/configs/{name}.toml" for name in ("gm", "radio")}

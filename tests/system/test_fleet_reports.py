@@ -32,6 +32,7 @@ PARENTS = {"gm": "", "first": "gm", "second": "gm", "dual": "first second", "sin
 RADIO_NAMES = ["dual", "single"]
 CLASSES = f"""timestamping = "kernel"
 phase_budget_ns = 1e7
+scrape_radios = false
 metrics_port = {METRICS_PORT}
 [oscillator.host]
 declared = {{ max_offset_ppb = 600000, max_wander_ppb = 2000 }}

@@ -55,7 +55,6 @@ def test_each_scope_overrides_the_wider_ones(tmp_path):
     assert other["paths"]["management_socket"] == 'a "b" \\ é'
     assert other["metrics"] == {"address": "198.51.100.4", "port": 9000}
     targets = json.loads((tmp_path / "plan/prometheus/targets.json").read_text())
-    targets += json.loads((tmp_path / "plan/prometheus/radio-targets.json").read_text())
     assert [targets[index]["targets"][0] for index in (0, 3)] == [
         "[2001:db8::1]:9319",
         "198.51.100.4:9000",

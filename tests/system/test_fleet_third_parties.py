@@ -43,9 +43,8 @@ def test_plan_configures_only_the_daemons(tmp_path):
     assert radios["unit-1"]["single_points_of_failure"] == ["site"]
     assert radios["unit-3"]["bound_ns"] == report["relays"]["hub"]["bound_ns"]
     assert report["relays"]["hub"]["client_count"] == 2
-    for name in ("targets.json", "radio-targets.json"):
-        text = (tmp_path / "plan/prometheus" / name).read_text()
-        assert "core" not in text and "unit" not in text
+    text = (tmp_path / "plan/prometheus/targets.json").read_text()
+    assert "site" in text and "core" not in text and "unit" not in text
     options = ["--output", tmp_path / "lab", "--duration-s=1", "--set=warmup_s=0"]
     run_command(SYNCTREE_LAB, "simulate", tmp_path / "plan/scenario.toml", *options)
 

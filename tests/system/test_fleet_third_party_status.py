@@ -95,6 +95,7 @@ def test_grandmaster_without_its_reference_is_the_one_incident(network):
 
 
 LAB_CLASSES = f"""metrics_port = {METRICS_PORT}
+scrape_radios = false
 authentication = false
 [link.patch]
 declared = {{ max_asymmetry_ns = 30, floor_window_s = 60 }}

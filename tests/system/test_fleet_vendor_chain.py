@@ -15,6 +15,7 @@ site,radio,127.0.0.3,hub edge,host,patch
 unit,radio,02:00:00:00:00:03,site,,patch,yes,port2
 """
 CLASSES = """timestamping = "kernel"
+scrape_radios = false
 phase_budget_ns = 1e7
 [oscillator.host]
 declared = { max_offset_ppb = 600000, max_wander_ppb = 2000, max_error_ns = 1000 }
