@@ -1,9 +1,12 @@
 """Reads the radios' state from their parents' tables, and from other readers where that fails."""
 
+import functools
 import time
 from collections.abc import Collection, Iterator
 
+from .inventory import Node
 from .plan import Plan
+from .processes import count_processes, map_shares
 from .report_details import decode_running_node
 from .report_table import (
     DECODING_ERRORS,
@@ -46,6 +49,31 @@ def iterate_reports(table: ReportTable) -> Iterator[tuple[bytes, int, list[bytes
         yield report
 
 
+def decode_reports(tables: dict[str, ReportTable], nodes: list[Node]) -> RunningFleet:
+    """Returns the newest complete report of each radio of `nodes` in its parents' `tables`."""
+    radios = {pack_address(node.address): node for node in nodes}
+    reports: dict[bytes, list[tuple[float, list[bytes]]]] = {address: [] for address in radios}
+    for server_name in tables.keys() & set().union(*{node.parents for node in nodes}):
+        table = tables[server_name]
+        for address, age_ms, sections in iterate_reports(table):
+            if (radio := radios.get(address)) and server_name in radio.parents:
+                reports[address].append((table.time_s - age_ms / 1000, sections))
+    fleet = {}
+    for address, radio in radios.items():
+        candidates = sorted(reports.pop(address), reverse=True)
+        for time_s, sections in candidates:
+            # A complete report of an earlier generation does not show the present limits.
+            if sections[0][:6] != candidates[0][1][0][:6]:
+                break
+            try:
+                time_s -= MAX_REPORT_DELAY_S
+                fleet[radio.name] = decode_running_node(radio.address, time_s, sections)
+                break
+            except DECODING_ERRORS:
+                continue
+    return fleet
+
+
 class ReportReader:
     """Takes a report only from a planned parent, and only for the address that sent it."""
 
@@ -54,30 +82,17 @@ class ReportReader:
 
     def fetch_nodes(self, names: Collection[str]) -> RunningFleet:
         """Returns the newest complete report of each radio of `names` that has a recent one."""
-        inventory = self.plan.inventory
-        nodes = map(inventory.__getitem__, names)
-        radios = {pack_address(node.address): node for node in nodes if node.role == "radio"}
-        server_names = set().union(*{radio.parents for radio in radios.values()})
+        nodes = map(self.plan.inventory.__getitem__, names)
+        radios = [node for node in nodes if node.role == "radio"]
+        server_names = set().union(*{radio.parents for radio in radios})
         tables = fetch_tables(self.plan, server_names, "/reports?details", TABLE_TIMEOUT_S)
-        reports: dict[bytes, list[tuple[float, list[bytes]]]] = {address: [] for address in radios}
-        while tables:
-            server_name, table = tables.popitem()
-            for address, age_ms, sections in iterate_reports(table):
-                if (radio := radios.get(address)) and server_name in radio.parents:
-                    reports[address].append((table.time_s - age_ms / 1000, sections))
-        fleet = {}
-        for address, radio in radios.items():
-            candidates = sorted(reports.pop(address), reverse=True)
-            for time_s, sections in candidates:
-                # A complete report of an earlier generation does not show the present limits.
-                if sections[0][:6] != candidates[0][1][0][:6]:
-                    break
-                try:
-                    time_s -= MAX_REPORT_DELAY_S
-                    fleet[radio.name] = decode_running_node(radio.address, time_s, sections)
-                    break
-                except DECODING_ERRORS:
-                    continue
+        if count_processes(len(radios)) == 1:
+            return decode_reports(tables, radios)
+        # In this order, each process reads only a part of the tables.
+        ordered_radios = sorted(radios, key=lambda radio: radio.parents[0])
+        fleet: RunningFleet = {}
+        for share in map_shares(functools.partial(decode_reports, tables), ordered_radios):
+            fleet |= share
         return fleet
 
     def read_nodes(

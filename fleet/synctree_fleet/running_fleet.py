@@ -52,8 +52,17 @@ Measurement = dict[str, float]
 Sample = tuple[str, Labels, float]
 
 
+class PositionalRecord:
+    """Pickles a dataclass with slots as a call of its constructor, which loads faster."""
+
+    __slots__: tuple[str, ...] = ()
+
+    def __reduce__(self) -> tuple[type, tuple[object, ...]]:
+        return type(self), tuple([getattr(self, name) for name in self.__slots__])
+
+
 @dataclass(slots=True)
-class RunningLink:
+class RunningLink(PositionalRecord):
     parent_name: str
     condition: str
     limits: Table = field(default_factory=dict)
@@ -97,7 +106,7 @@ class RunningLink:
 
 
 @dataclass(slots=True)
-class RunningNode:
+class RunningNode(PositionalRecord):
     address: str  # For PTP. It differs from the planned one until the node has moved.
     time_s: float  # The state is of this time or later.
     precedes_reload: bool = False  # `apply` has changed the node since.

@@ -23,7 +23,7 @@ from recorded_fleet import PROMETHEUS_PORT
 sys.path.insert(0, str(SOURCE_DIRECTORY / "bench/fleet"))
 import mock_reports  # noqa: E402
 from mock_servers import LINE_PATTERN, MockFleet  # noqa: E402
-from synctree_fleet import report_details, report_reader, report_table  # noqa: E402
+from synctree_fleet import processes, report_details, report_reader, report_table  # noqa: E402
 from synctree_fleet.plan import load_plan  # noqa: E402
 from synctree_fleet.running_fleet import parse_node  # noqa: E402
 from synctree_fleet.scrape_reader import ScrapeReader, parse_samples  # noqa: E402
@@ -101,6 +101,19 @@ class LiveFleet:
 @pytest.fixture
 def fleet(network):
     return LiveFleet(network)
+
+
+def test_forked_processes_decode_the_same_reports(fleet, monkeypatch):
+    def fetch_complete_tables():
+        tables = report_table.fetch_tables(fleet.plan, ["first", "second"], "/reports?details", 30)
+        radios = [fleet.plan.inventory[name] for name in RADIO_NAMES]
+        nodes = report_reader.decode_reports(tables, radios)
+        return sorted(nodes) == RADIO_NAMES and (tables, nodes)
+
+    tables, expected = wait_until(fetch_complete_tables, "each radio has a complete report")
+    monkeypatch.setattr(report_reader, "fetch_tables", lambda *_: tables)
+    monkeypatch.setattr(processes, "MIN_NODES_PER_PROCESS", 1)
+    assert fleet.fetch_reports() == expected
 
 
 def test_report_has_what_a_scrape_has_and_the_mock_sends_the_same_bytes(fleet):
