@@ -96,7 +96,7 @@ With a count for each of the two chains, seeds 201 to 203 have a p99 of 1,176 to
 ### Safety
 
 3,500 schedules of the sweep, half of them with `neighbor_pairs` (which needs two radios below a common relay), have no violation of `relative_bound`. Each of the 28 mutants of its terms fails a test.
-Lifecycle schedules have one radio, and so no pair.
+30% of the lifecycle schedules have a second radio as a neighbour, and half of those stop it 0.1 s before the end of a random event.
 
 ### Cost
 
@@ -110,6 +110,9 @@ A read takes 24 bytes and 12 for each neighbour, or 2 MB for each radio and hour
 
 - **A neighbour's false limit counts at the time of its commitment.** Schedule 5551 of seed 361002 had a stopped radio whose page kept a commitment from 0.5 s before the neighbour's correction. Nothing can recall that.
   A false edit after a commitment no longer excuses it. 1,400 schedules have no violation under this rule.
+- **That excuse has an age limit.** The committed rates contain the true rate, so the neighbour leaves them by at most 100 ppm, while an expired bound grows by 206 ppm.
+  The excuse ends when 100 ppm has covered the sum of the scenario's false edits: at an age of 1.55 s for 30 µs. A limit from the excess at the first read would need no sum,
+  but a running radio derives the record again from new anchors, which can raise the excess later.
 - **The excuse for a grandmaster's fault is needed.** When both step, the radios dispute both relays, drop those anchors, and use true time, which was false for 0.1 s. The reading then has no `common_relay`.
   The excuse is still wider than that, since it also covers readings through a relay. It was not narrowed, because a calibrated link rests on true time. With one faulty grandmaster, no reading needed it in 26 runs.
 

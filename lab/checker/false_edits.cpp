@@ -1,8 +1,10 @@
 #include "lab/checker/false_edits.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "lab/model/declared_limits.hpp"
+#include "ptp/wire/message.hpp"
 
 namespace synctree::lab {
 namespace {
@@ -48,7 +50,41 @@ SpanSet include_restored_pages(const NetworkHistory& history, NodeIndex node, Ti
   return spans;
 }
 
+/// Returns how far the false `edit` of one node can move a set that it has shaped for `duration_s`.
+double compute_edit_error_ns(const ConfigEdit& edit, const OscillatorLimits& declared,
+                             double duration_s) {
+  const OscillatorLimits& scale = edit.oscillator_scale;
+  const double rate_ppb =
+      declared.max_offset_ppb * std::fdim(1, scale.max_offset_ppb) +
+      2 * declared.max_wander_ppb * std::fdim(1, scale.max_wander_ppb) +
+      declared.max_drift_ppb_per_s * std::fdim(1, scale.max_drift_ppb_per_s) * duration_s / 2;
+  // Such a floor can be false by a whole round trip, of which the set moves by half.
+  const bool has_measured_floor = edit.is_commissioned || edit.floor_window_s != 0;
+  return std::abs(edit.max_asymmetry_ns) + std::abs(edit.max_asymmetry_change_ns) +
+         std::abs(edit.max_round_trip_change_ns) + std::abs(edit.min_round_trip_ns) +
+         std::abs(edit.delay_asymmetry_ns) + std::abs(edit.max_error_ns) +
+         2 * std::abs(edit.max_timestamp_error_ns) + rate_ppb * duration_s +
+         (has_measured_floor ? to_nanoseconds(kMaxRoundTrip) / 2 : 0);
+}
+
 }  // namespace
+
+double compute_max_edit_error_ns(const Scenario& scenario) {
+  double error_ns = 0;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    const ScenarioNode& entry = scenario.nodes[node];
+    const SpanSet false_spans = to_span_set(list_false_edit_spans(scenario, node));
+    for (const ScenarioEvent& event : scenario.list_events(entry)) {
+      if (event.action != EventAction::kReconfigure ||
+          !intersects(false_spans, Span(event.span.start, event.span.end)))
+        continue;
+      error_ns += compute_edit_error_ns(
+          event.edit, scenario.oscillator_classes[entry.oscillator_class].declared,
+          to_seconds(scenario.duration - event.span.start));
+    }
+  }
+  return error_ns;
+}
 
 std::vector<SpanSet> list_false_limit_spans(const NetworkHistory& history,
                                             std::span<const ExchangeSeconds* const> exchanges) {

@@ -2,7 +2,9 @@
 
 #include <cmath>
 
+#include "clock/clock_commitment.hpp"
 #include "lab/checker/excuses.hpp"
+#include "lab/checker/false_edits.hpp"
 #include "lab/checker/liveness_miss.hpp"
 #include "lab/checker/node_monitor.hpp"
 #include "neighbor/neighbor_record.hpp"
@@ -17,12 +19,24 @@ using NeighborRead = NeighborMonitor::NeighborRead;
 /// Between two reads that are further apart, a clock may have turned, or its reads have failed.
 constexpr Duration kMaxReadGap = 250ms;
 
+/// Returns the age up to which a commitment that was made under a false limit can give a false
+/// bound. The committed rates contain the true one, so the neighbour uses only half of the growth
+/// after the expiry, and the other half covers the error.
+Duration compute_max_excused_age(const Scenario& scenario) {
+  constexpr double kSpareGrowthPpb = 100'000;
+  return kCommitmentDuration + from_seconds(compute_max_edit_error_ns(scenario) / kSpareGrowthPpb);
+}
+
 /// Judges what one radio has published about one neighbour.
 class PairCheck {
  public:
   PairCheck(const NetworkHistory& history, NodeIndex node, NodeIndex neighbor,
-            const NeighborMonitor& neighbor_monitor)
-      : history_(history), node_(node), neighbor_(neighbor), other_(neighbor_monitor) {}
+            const NeighborMonitor& neighbor_monitor, Duration max_excused_age)
+      : history_(history),
+        node_(node),
+        neighbor_(neighbor),
+        other_(neighbor_monitor),
+        max_excused_age_(max_excused_age) {}
 
   /// Call in time order. Appends the bound of a read after the warm-up to `bounds_ns`.
   void check_read(const ClockRead& own, const NeighborRead& read, Metrics& metrics,
@@ -41,7 +55,8 @@ class PairCheck {
                                         .compute_hull({after.error_ns, after.error_ns})
                                         .shift(-own.error_ns);
     if (has_bound && !published_ns.overlaps(true_offset_ns)) {
-      const bool has_false_limit = contains(history_.get_node(neighbor_).false_limit, commit_time);
+      const bool has_false_limit = own.time - commit_time <= max_excused_age_ &&
+                                   contains(history_.get_node(neighbor_).false_limit, commit_time);
       FailureLog& log = has_false_limit ? false_limit_failures_ : failures_;
       log.record_failure(Promise::kRelativeBound, own.time,
                          "{} is {:.0f} ns ahead, published as {:.1f} to {:.1f} ns",
@@ -85,6 +100,7 @@ class PairCheck {
   NodeIndex node_;
   NodeIndex neighbor_;
   const NeighborMonitor& other_;
+  Duration max_excused_age_;
   std::size_t next_index_ = 0;
   FailureLog failures_{scenario_, node_};
   /// Of the commitments that the neighbour made under a false limit. No later edit can recall one.
@@ -119,12 +135,15 @@ void check_neighbor_pairs(const NetworkHistory& history, std::span<const NodeMon
                           CheckResult& result) {
   const Scenario& scenario = history.get_scenario();
   std::vector<float> bounds_ns;
+  std::optional<Duration> max_excused_age;
   for (const NodeMonitor& monitor : monitors) {
     const std::vector<NodeIndex>& neighbors = scenario.nodes[monitor.node].neighbors;
     const std::vector<ClockRead>& reads = monitor.neighbors.get_clock_reads();
     for (std::size_t neighbor_index = 0; neighbor_index < neighbors.size(); ++neighbor_index) {
       const NodeIndex neighbor = neighbors[neighbor_index];
-      PairCheck check(history, monitor.node, neighbor, monitors[neighbor].neighbors);
+      if (!max_excused_age) max_excused_age = compute_max_excused_age(scenario);
+      PairCheck check(history, monitor.node, neighbor, monitors[neighbor].neighbors,
+                      *max_excused_age);
       for (std::size_t index = 0; index < reads.size(); ++index) {
         check.check_read(reads[index], monitor.neighbors.get_neighbor_read(index, neighbor_index),
                          result.metrics, bounds_ns);

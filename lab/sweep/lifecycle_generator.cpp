@@ -66,7 +66,24 @@ class LifecycleGenerator {
       schedule_.profile.has_third_parties = true;
       schedule_.nodes.front().keys = ", third_party = true, ethernet = true";
     }
+    if (random_.draw_bernoulli(0.3)) add_neighbor();
     if (random_.draw_bernoulli(0.1)) add_overload(random_, schedule_);
+  }
+
+  /// Adds a radio below one relay, as the neighbour of the radio that the operations can affect.
+  void add_neighbor() {
+    ScheduleNode radio = schedule_.nodes.back();
+    radio.name = "neighbor";
+    radio.parents = {random_.draw_integer(schedule_.grandmaster_count, schedule_.server_count - 1)};
+    schedule_.nodes.push_back(radio);
+    schedule_.settings += "neighbor_pairs = 1\n";
+    if (schedule_.events.empty() || random_.draw_bernoulli(0.5)) return;
+    // A stopped daemon keeps the other radio's last commitment.
+    const double start_s = random_.draw_element(schedule_.events).get_last_edge_s() - 0.1;
+    schedule_.events.push_back({.action = random_.draw_element({kCrash, kPause}),
+                                .start_s = std::max(start_s, kStartupS),
+                                .duration_s = 5,
+                                .targets = {schedule_.nodes.size() - 1}});
   }
 
   /// It ends with the last operation.
