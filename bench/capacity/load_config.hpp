@@ -1,8 +1,10 @@
 // The load that the generator offers.
 #pragma once
 
+#include <boost/endian/conversion.hpp>
 #include <cstdint>
 
+#include "linux/udp/socket_address.hpp"
 #include "ptp/wire/message_port.hpp"
 
 namespace synctree::bench {
@@ -31,6 +33,11 @@ struct LoadConfig {
   int duration_s = 5;
   std::uint64_t seed = 1;
 
+  [[nodiscard]] IpAddress get_client_address(std::uint32_t client_index) const {
+    IpAddress address = kIpv4AnyAddress;
+    boost::endian::store_big_u32(&address[kIpv4MappedPrefix.size()], first_address + client_index);
+    return address;
+  }
   [[nodiscard]] bool uses_short_exchange() const { return protocol == Protocol::kShortExchange; }
   [[nodiscard]] int get_first_measured_round() const { return warmup_s * kRoundsPerSecond; }
   [[nodiscard]] int get_measured_round_count() const { return duration_s * kRoundsPerSecond; }

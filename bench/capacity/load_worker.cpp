@@ -9,6 +9,7 @@
 #include "linux/posix_clock.hpp"
 #include "load_sockets.hpp"
 #include "ntp_client.hpp"
+#include "ptp/wire/link_key_table.hpp"
 #include "ptp_client.hpp"
 #include "sptp_client.hpp"
 
@@ -21,9 +22,25 @@ constexpr int kTrailingRoundCount = 10;
 constexpr std::uint32_t kFloodAddressCount = 1U << 18;
 constexpr ClockIdentity kFirstIdentity = 0x0A00'00FF'FE00'0000;
 
+/// Returns the keys of the client at `client_index`, which the server derives from `server_keys`.
+std::shared_ptr<const LinkKeys> derive_client_keys(
+    const LoadConfig& config, const std::shared_ptr<const LinkKeys>& server_keys,
+    std::uint32_t client_index) {
+  const LinkKey& server_key = server_keys->keys.at(0);
+  const DerivedSecret secret = LinkKeyTable(server_keys, server_key)
+                                   .derive_client_secret(config.get_client_address(client_index));
+  const LinkKey key{.key_id = server_key.key_id,
+                    .peer_secrets = {{config.server.address, {secret.begin(), secret.end()}}}};
+  return std::make_shared<LinkKeys>(LinkKeys{.keys = {key}});
+}
+
 PortConfig make_port_config(const LoadConfig& config, std::uint32_t client_index) {
   PortConfig port_config = config.port;
   port_config.identity = kFirstIdentity + client_index;
+  if (port_config.authentication) {
+    auto& keys = port_config.authentication->association.link_keys;
+    if (keys) keys = derive_client_keys(config, keys, client_index);
+  }
   return port_config;
 }
 

@@ -9,6 +9,7 @@
 #include "daemon/config/sa_file.hpp"
 #include "linux/udp/socket_address.hpp"
 #include "load_worker.hpp"
+#include "ptp/wire/link_keys.hpp"
 #include "util/quantile.hpp"
 #include "util/toml/toml_reader.hpp"
 
@@ -40,7 +41,8 @@ AuthenticationConfig load_authentication(const std::string& path) {
   constexpr std::size_t kMaxFileSize = 1 << 20;
   const SecurityAssociation association =
       parse_sa_file(read_input_file(path, kMaxFileSize), path).at(0);
-  return {association, association.keys.at(0).key_id};
+  return {association, association.link_keys ? association.link_keys->active_key_id
+                                             : association.keys.at(0).key_id};
 }
 
 int run_command(int argc, char** argv) {
@@ -75,7 +77,7 @@ int run_command(int argc, char** argv) {
   app.add_option_function<std::string>(
       "--sa-file",
       [&](const std::string& path) { config.port.authentication = load_authentication(path); },
-      "Sign messages with the first key of this file");
+      "Sign messages with the first key of this file, or with the keys that its server derives");
   app.callback([&] {
     config.server.address = parse_address(server_address).value();
     config.first_address = boost::endian::load_big_u32(

@@ -28,6 +28,7 @@ ENDPOINTS = {
 }
 SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
 SHORT_EXCHANGE = "--protocol=short"
+DERIVED_KEYS = "derived"
 WARMUP_S = 5
 CLIENT_RATE_HZ = 16
 
@@ -58,7 +59,17 @@ def read_status(config: Path) -> Result:
 def write_sa_file(directory: Path, algorithm: str) -> Path:
     path = directory / "keys"
     path.touch(0o600)
-    path.write_text(f"[security_association]\nspp 1\n1 {algorithm} HEX:{secrets.token_hex(16)}\n")
+    if algorithm == DERIVED_KEYS:
+        # The daemons share one peer key, and each generated client has its own derived key.
+        peer_key = secrets.token_hex(32)
+        path.write_text(
+            "[link_association]\nspp 1\nactive_key_id 1\nlink_key 1 00000000\n"
+            f"server HEX:{secrets.token_hex(32)}\n"
+            f"peer {GENERATOR_ADDRESS} HEX:{peer_key}\npeer {SERVER_ADDRESS} HEX:{peer_key}\n"
+        )
+    else:
+        key = secrets.token_hex(16)
+        path.write_text(f"[security_association]\nspp 1\n1 {algorithm} HEX:{key}\n")
     return path
 
 

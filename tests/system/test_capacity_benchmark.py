@@ -20,3 +20,12 @@ def test_full_relay_denies_excess_clients_and_serves_its_grantees(source_directo
     assert results["twice_capacity"]["denial_count"] >= 50
     assert results["grant_flood"]["flood_request_count"] >= 2000
     assert results["neighbour_failure"]["denial_count"] == 0
+
+
+def test_relay_grants_generated_clients_that_sign_with_derived_keys(source_directory):
+    command = [source_directory / "bench/capacity/run", "footprint", "--authentication=derived"]
+    options = ["--clients=50", "--duration-s=1"]
+    result = json.loads(subprocess.check_output(command + options, timeout=300))
+
+    assert result["granted_count"] == 50
+    assert result["invalid_reply_count"] == 0
