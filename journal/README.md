@@ -111,6 +111,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [The daemon's operator interfaces](daemon-interfaces.md)
 - [Running the packaged service](packaged-service.md)
 - [Upgrade from 0.4.0](upgrade-from-0.4.0.md)
+- [Release 0.8.0](release-0.8.0.md)
 - [Operator acceptance](operator-acceptance.md)
 
 ## The fleet

@@ -54,6 +54,22 @@ A shorter text is padded with newlines before the truncation, so each state of a
 Both are now bound by one Python thread. At 80,000 radios, `commission` spends 4.3 s of its main process's 7 s of CPU on decoding the reports, which alone is 16 s at full size.
 Its 15 s need the reports to stay in the processes that check them. `plan` spends 2.5 s on the inventory and 4.7 s on reading, comparing and writing the records.
 
+## Decoding the reports in several processes
+
+The main process still fetches the tables. Eight forked ones each scan the tables of their radios' parents, choose each radio's report, decode it and return the objects.
+Sorting the radios by their first parent keeps most tables out of most processes. CPU seconds of the main process at 80,000 radios (`run`, sampled, loaded host, one run each):
+
+| Phase | Before | After |
+|---|---|---|
+| Parse the inventory | 0.9 | 1.0 |
+| Fetch the tables | 0.6 | 0.5 |
+| Scan, choose and decode; or load the results | 4.0 | 0.8, after 0.3 to 0.5 in each process |
+| The rest | 3.7 | 4.2 |
+| Total | 9.2 | 6.5 |
+
+Pickling the two dataclasses as constructor calls saves about a quarter of the load by itself. I had guessed a half.
+I rejected a fetch in each process: with random second parents, every server would send its table eight times.
+
 ## Where the time went, commissioned, before that
 
 | Phase, in order | s |
