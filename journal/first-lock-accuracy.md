@@ -38,7 +38,7 @@ A cold start of carrier at `radio_scale = 0.02`, on one seed, locks in 7.9 s and
 | Restarting from every source | A relay stepped to 179 ns, on a source with a deviation of 17 µs |
 | A later first lock | It needs the parent's deviation on the wire, or costs every start seconds |
 
-## Open: 269 ns live
+## 269 ns live
 
 A second void run of 300,000 (`run`, seed 7302, with these changes) gave 269 ns at a first lock, 4.4 s after the power returned; the limit is 200 ns. Relays reached 180 ns.
 Six more seeds of the scenario above, with about 9,000 radios each, give 126 to 158 ns, so it is not reproduced. That run also lost 1 to 2% of its packets and delayed some links by 0.5 s.
@@ -70,7 +70,7 @@ The tail has two parts.
 
 The live radio's ancestors alone, with seed 7302, give 107 ns, so its part is not known. The clocks of young relays reach 165 ns in `simulate`, and an access link adds up to 80 ns, so the second part can also exceed 200 ns.
 
-### Built, and not merged
+### First attempt: a wait for the deviation alone
 
 A radio's first lock waits for up to 3 s while `Steering::get_sigma_ns` exceeds 100 ns. It needs no wire change. Relays do not wait, because their delays would add up along a chain.
 
@@ -85,6 +85,33 @@ A radio's first lock waits for up to 3 s while `Steering::get_sigma_ns` exceeds 
 All unit tests pass with it, but the test of that known failure does not: it expects a violation of `bound`, and the first of those is by 1 ns. The change does not fix that bug, so the scenario needs a clearer violation first.
 About a third of the selected system tests did not run. The change addresses only the first part of the tail, and its evidence is one outlier in 162,000 boots.
 For the second part, the wait for two weighted sources is the cheapest candidate. A radio with one parent would have to be exempt.
+
+### Chosen
+
+Until 5 s after its first vote, a radio steps only if its estimate's deviation is within 110 ns, and two weighted sources have such a deviation and are within 110 ns of the estimate.
+One is enough if no other parent can get a weight: the others are down, suspects or below another grandmaster.
+
+The search for the slowest locks then showed **a third part**, in one of 12 seeds of carrier with every node power-cycled (3,168 radios each). A radio stepped to 261 ns with two good sources.
+Its third parent had just come out of a burst, and voted before its frequency check. In that group of radios, such a filter was 750 ns off with a deviation of 76 ns, and the clip at four deviations let it all in.
+Such a voter now has a weight only within 1.5 deviations of the active source, on relays too. The first guess had been that a deviation is honest once the set is within the budget.
+
+| Change | Check | Before | After |
+|---|---|---|---|
+| The wait for the deviation | The stressed run with the outlier | 268 ns | 132 ns |
+| And for two sources | carrier, power-cycled, 15,100 radios: worst error; last lock | 129 ns; 8.45 s | 124 ns; 8.54 s |
+| The two limits on disagreement | The seed with the third part | 261 ns | 126 ns |
+| All | Five seeds of carrier, power-cycled, 4,694 radios each: worst error; last lock | | 107 to 148 ns; 8.1 to 9.9 s |
+| All | Four stressed parts of nation | | 128 to 175 ns |
+
+What remains is an error that a radio's parents share, and a radio that has one source when the wait ends.
+
+| Rejected | Why |
+|---|---|
+| A timeout from the moment that the radio could lock | It adds 3 s to the slowest radios, which have waited for a majority, and to every noisy link |
+| 128 Hz on the voters that a radio awaits | Not built. A burst of up to 2 ms passes one packet in 700 within the budget, so the mean wait for one of two links would fall only from 1 s to 0.7 s |
+
+`known-failures/excess-drift` now has 64 radios in place of 16, and the same ceilings for each radio. With 16, one seed in four had no false bound and two missed by under 5 ns, so any change of timing could hide the bug.
+It now has 54 false reads, by up to 47 ns.
 
 ## Tests that held for one packet timing
 

@@ -13,6 +13,8 @@ using estimation::square;
 /// A standby's offset from the active source is clipped at this many standard deviations, which
 /// limits the error that a faulty standby adds.
 constexpr double kMaxOffsetDeviations = 4;
+/// Few healthy paths differ by more, because the bias variance assumes the declared asymmetry.
+constexpr double kMaxAgreeingDeviations = 1.5;
 /// A node's typical RMS error over the radius of its set.
 constexpr double kErrorToRadiusRatio = 0.1;
 /// The typical error of the rate that a parent serves.
@@ -51,6 +53,11 @@ double compute_bias_variance(double max_asymmetry_ns, double parent_radius_ns) {
   return square(max_asymmetry_ns) / 3 + square(kErrorToRadiusRatio * parent_radius_ns);
 }
 
+bool are_estimates_close(const SourceEstimate& first, const SourceEstimate& second) {
+  return square(first.compute_offset_ns(second.estimate)) <=
+         square(kMaxAgreeingDeviations) * (compute_variance(first) + compute_variance(second));
+}
+
 SourceEstimate fuse_estimates(SourceEstimate active,
                               std::span<const SourceEstimate* const> standbys) {
   const double active_variance = compute_variance(active);
@@ -61,13 +68,12 @@ SourceEstimate fuse_estimates(SourceEstimate active,
   for (const SourceEstimate* standby : standbys) {
     const double variance = compute_variance(*standby);
     if (!std::isfinite(variance)) continue;
-    const TimeEstimate estimate = standby->estimate.extrapolate(active.estimate.anchor);
     const double weight = active_variance / variance;
-    time_ns.add_offset(to_nanoseconds(estimate.time - active.estimate.time), weight,
+    time_ns.add_offset(active.compute_offset_ns(standby->estimate), weight,
                        variance + active_variance);
     // A young link can have a good time and a poor rate.
     const double rate_variance = compute_rate_variance(*standby);
-    rate_ppb.add_offset(estimate.rate_ppb - active.estimate.rate_ppb,
+    rate_ppb.add_offset(standby->estimate.rate_ppb - active.estimate.rate_ppb,
                         std::min(weight, active_rate_variance / rate_variance),
                         rate_variance + active_rate_variance);
   }
@@ -82,8 +88,7 @@ void FusionOffset::update_mean(const SourceEstimate& source, const SourceEstimat
   next_update_time_ = anchor + kOffsetUpdatePeriod;
   const double sigma_ns = std::sqrt(source.bias_variance);
   if (std::max(source.deviations.time_ns, fused.deviations.time_ns) > sigma_ns) return;
-  const double offset_ns =
-      to_nanoseconds(fused.estimate.extrapolate(anchor).time - source.estimate.time);
+  const double offset_ns = source.compute_offset_ns(fused.estimate);
   mean_ns_ = std::lerp(mean_ns_, Interval{}.widen(kMaxOffsetDeviations * sigma_ns).clamp(offset_ns),
                        kOffsetGain);
 }

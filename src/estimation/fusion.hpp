@@ -11,6 +11,9 @@ namespace synctree {
 /// `max_asymmetry_ns` limits its link's asymmetry; `parent_radius_ns` is of the parent's set.
 [[nodiscard]] double compute_bias_variance(double max_asymmetry_ns, double parent_radius_ns);
 
+/// Returns whether the variances of the two times explain their difference well.
+[[nodiscard]] bool are_estimates_close(const SourceEstimate& first, const SourceEstimate& second);
+
 /// Returns `active`, with its time and rate moved to the inverse-variance mean of it and
 /// `standbys`.
 [[nodiscard]] SourceEstimate fuse_estimates(SourceEstimate active,

@@ -23,6 +23,10 @@ struct SourceEstimate {
   double radius_ns = 0;
   bool has_asymmetry_limit = true;  ///< Otherwise a large radius need not be a queue.
 
+  /// Returns the time of `other` minus that of `estimate`.
+  [[nodiscard]] double compute_offset_ns(const TimeEstimate& other) const {
+    return to_nanoseconds(other.extrapolate(estimate.anchor).time - estimate.time);
+  }
   [[nodiscard]] TimeEstimate clamp_estimate() const {
     return set.clamp(estimate.time, estimate.rate_ppb);
   }

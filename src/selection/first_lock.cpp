@@ -8,6 +8,9 @@ namespace {
 /// An outdated report circles in a ring until it has this many hops. Time takes longer than a
 /// horizon to pass as many relays.
 constexpr std::uint8_t kMaxAwaitedHopCount = 32;
+/// Most bursts end within this time. It starts at the first vote, so that it adds nothing to a long
+/// frequency check or a long wait for the majority.
+constexpr Duration kAccuracyTimeout = 5s;
 
 bool is_voting(const Candidate* candidate) {
   return candidate->is_answering() &&
@@ -52,6 +55,10 @@ bool FirstLockGate::update_readiness(MonotonicTime now, const CandidateList& can
          now >= wait_start_ + kHorizon;
 }
 
+bool FirstLockGate::awaits_accuracy(MonotonicTime now) const {
+  return wait_start_ > now - kAccuracyTimeout;
+}
+
 void FirstLockGate::record_comparisons(MonotonicTime now, const CandidateList& candidates) {
   const auto has_vote = [&](const Candidate* source) {
     return std::ranges::count(candidates, source) > 0 &&
@@ -66,6 +73,13 @@ void FirstLockGate::record_comparisons(MonotonicTime now, const CandidateList& c
         comparisons_.emplace(voter, source);
     }
   }
+}
+
+bool may_gain_weight(MonotonicTime now, const Candidate& standby, const Candidate& active) {
+  if (is_pending(now, standby)) return true;
+  if (!standby.is_available() || standby.get_bound().is_suspect()) return false;
+  const ParentReply& reply = standby.get_reply();
+  return reply.status.grandmaster.identity == active.get_reply().status.grandmaster.identity;
 }
 
 AwaitedRelay find_awaited_relay(MonotonicTime now, const CandidateList& candidates,

@@ -18,6 +18,8 @@ class FirstLockGate {
   [[nodiscard]] bool update_readiness(MonotonicTime now, const CandidateList& candidates,
                                       bool (Candidate::*is_ready)()
                                           const = &Candidate::is_within_budget);
+  /// Returns whether a radio may still delay its first step for a better estimate.
+  [[nodiscard]] bool awaits_accuracy(MonotonicTime now) const;
   void reset() { *this = FirstLockGate{identity_}; }
 
  private:
@@ -28,6 +30,11 @@ class FirstLockGate {
   /// The ordered pairs of sources that were narrow at one instant, and still have their votes.
   std::set<std::pair<const Candidate*, const Candidate*>> comparisons_;
 };
+
+/// Returns whether `standby` may soon be averaged with `active`: it does not serve yet, or it
+/// names the same grandmaster.
+[[nodiscard]] bool may_gain_weight(MonotonicTime now, const Candidate& standby,
+                                   const Candidate& active);
 
 /// Returns what the relay with `identity` reports in its link-only replies.
 [[nodiscard]] AwaitedRelay find_awaited_relay(MonotonicTime now, const CandidateList& candidates,

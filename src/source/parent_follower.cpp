@@ -23,6 +23,8 @@ constexpr Duration kCenteringDelay = 30s;
 /// Before the first lock, a source replaces the held estimate unless its deviation is larger by
 /// this much. It admits a link in a one-way queue that has a declared floor.
 constexpr double kRestartToleranceNs = 100;
+/// About half of the 200 ns that a locked radio should stay within. It admits the same link.
+constexpr double kMaxFirstStepSigmaNs = 110;
 
 OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
   return now.oscillator + (time - now.monotonic);
@@ -262,6 +264,11 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
         active->get_condition() <= SourceCondition::kGrandmasterHoldover &&
         holdover_gate_.update_readiness(now.monotonic, candidates_, &Candidate::can_start_holdover);
     if (!state.target.may_start_in_holdover) state.target.time.reset();
+  } else if (!has_locked && config_.role == Role::kRadio &&
+             first_lock_gate_.awaits_accuracy(now.monotonic) &&
+             !is_estimate_accurate(now.monotonic, state.status.estimate)) {
+    // A relay does not wait: it serves its estimate, and the delays would add up along a chain.
+    state.target.time.reset();
   }
   if (active != nullptr) {
     lease_.check_publication(record.parent, record.grandmaster);
@@ -288,26 +295,51 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
   return state;
 }
 
+// A deviation leaves out the path's asymmetry and the parent's error, which only a second path
+// averages.
+bool ParentFollower::is_estimate_accurate(MonotonicTime now, const TimeEstimate& fused) const {
+  const Candidate* const active = selector_.get_active();
+  if (active == nullptr || steering_.get_sigma_ns() > kMaxFirstStepSigmaNs) return false;
+  int possible_count = 0;
+  int accurate_count = 0;
+  for (const auto& source : sources_) {
+    const Candidate& candidate = source->get_candidate();
+    const std::optional<SourceEstimate>& estimate = source->get_estimate();
+    const bool has_weight = &candidate == active ||
+                            std::ranges::count(selector_.get_weighted_standbys(), &candidate) > 0;
+    if (has_weight || may_gain_weight(now, candidate, *active)) ++possible_count;
+    if (has_weight && estimate && estimate->deviations.time_ns <= kMaxFirstStepSigmaNs &&
+        std::abs(estimate->compute_offset_ns(fused)) <= kMaxFirstStepSigmaNs)
+      ++accurate_count;
+  }
+  return accurate_count >= std::min(possible_count, 2);
+}
+
 std::optional<SourceEstimate> ParentFollower::fuse_sources(Instant now, ClockTarget& target) {
-  const SourceEstimate* active = nullptr;
+  const auto active_source = std::ranges::find(candidates_, selector_.get_active());
+  if (active_source == candidates_.end()) return std::nullopt;
+  Source& parent = *sources_[active_source - candidates_.begin()];
+  const std::optional<SourceEstimate>& active = parent.get_estimate();
+  if (!active || !(*active_source)->get_bound().is_truechimer()) return std::nullopt;
+  if ((*active_source)->get_condition() <= SourceCondition::kGrandmasterHoldover)
+    return parent.get_fusion_offset().correct_estimate(*active);
   boost::container::static_vector<const SourceEstimate*, kMaxParentCount> standbys;
   ParentMask mask = 0;
   MonotonicTime expiry = now.monotonic + kLeaseDuration;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     const Candidate* const candidate = candidates_[index];
     const std::optional<SourceEstimate>& estimate = sources_[index]->get_estimate();
-    if (!estimate || !candidate->get_bound().is_truechimer()) continue;
-    if (candidate == selector_.get_active()) {
-      active = &*estimate;
-      if (candidate->get_condition() <= SourceCondition::kGrandmasterHoldover)
-        return sources_[index]->get_fusion_offset().correct_estimate(*estimate);
-    } else if (std::ranges::count(selector_.get_weighted_standbys(), candidate) > 0) {
-      standbys.push_back(&*estimate);
-      mask |= static_cast<ParentMask>(1U << parent_indices_[index]);
-      expiry = std::min(expiry, candidate->get_reply().chain_expiry);
-    }
+    if (!estimate || !candidate->get_bound().is_truechimer() ||
+        std::ranges::count(selector_.get_weighted_standbys(), candidate) == 0)
+      continue;
+    // Before its frequency check, a filter can be confident and hundreds of nanoseconds off.
+    if (candidate->get_condition() != SourceCondition::kUsable &&
+        !are_estimates_close(*active, *estimate))
+      continue;
+    standbys.push_back(&*estimate);
+    mask |= static_cast<ParentMask>(1U << parent_indices_[index]);
+    expiry = std::min(expiry, candidate->get_reply().chain_expiry);
   }
-  if (active == nullptr) return std::nullopt;
   if (!standbys.empty()) {
     target.weighted_standbys = mask;
     target.standby_expiry = to_oscillator_time(now, expiry);

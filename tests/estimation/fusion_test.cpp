@@ -27,6 +27,13 @@ TEST(Fusion, WeightsSourcesByInverseVariance) {
   EXPECT_EQ(compute_fused_offset(make_source(100s, 100ns, INFINITY)), 0ns);
 }
 
+TEST(Fusion, EstimatesAreCloseOnlyIfTheirVariancesExplainTheOffset) {
+  const SourceEstimate active = make_source(100s, 0ns, 40);
+  EXPECT_TRUE(are_estimates_close(active, make_source(100s, -100ns, 40)));
+  EXPECT_FALSE(are_estimates_close(active, make_source(100s, -200ns, 40)));
+  EXPECT_TRUE(are_estimates_close(active, make_source(100s, 600ns, 600)));
+}
+
 TEST(Fusion, ExtrapolatesAnOlderStandbyEstimate) {
   EXPECT_EQ(compute_fused_offset(make_source(99s, 0ns, 40, 20)), 10ns);
 }

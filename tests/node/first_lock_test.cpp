@@ -55,6 +55,55 @@ TEST(FirstLockTest, RelayStartsOnItsPreferredGrandmaster) {
   }
 }
 
+/// A radio boots below two relays. The second starts with it, and serves after its frequency check.
+class FirstStepTest : public testing::Test {
+ protected:
+  static constexpr Duration kAsymmetry = 90ns;
+
+  TestNetwork::Host& start_radio() {
+    // The radio's two links have opposite asymmetries.
+    network.packet_filter = [](InFlightPacket& packet) {
+      const bool is_longer =
+          (packet.source == make_endpoint(1) && packet.destination == make_endpoint(3)) ||
+          (packet.source == make_endpoint(3) && packet.destination == make_endpoint(2));
+      packet.delay = is_longer ? 50us + 2 * kAsymmetry : 50us;
+      return true;
+    };
+    network.run_for(20s);
+    second_relay.record.reset();
+    second_relay.checkpoint.reset();
+    second_relay.start_node();
+    TestNetwork::Host& radio = network.add_host(Role::kRadio, {1, 2});
+    for (ParentConfig& parent : radio.config.parents) parent.path.max_asymmetry_ns = 100;
+    radio.start_node();
+    return radio;
+  }
+
+  TestNetwork network;
+  TestNetwork::Host& grandmaster = network.add_host(Role::kGrandmaster);
+  TestNetwork::Host& first_relay = network.add_host(Role::kRelay, {0});
+  TestNetwork::Host& second_relay = network.add_host(Role::kRelay, {0});
+};
+
+TEST_F(FirstStepTest, RadioAveragesAParentThatServesLater) {
+  const TestNetwork::Host& radio = start_radio();
+  ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 5s));
+  EXPECT_NEAR(radio.get_error_ns(), 0, 30);
+}
+
+TEST_F(FirstStepTest, ParentThatNeverServesDelaysTheRadioOnlyUntilTheTimeout) {
+  second_relay.config.parents.front().endpoint = make_endpoint(9);
+  const TestNetwork::Host& radio = start_radio();
+  ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 6s));
+  EXPECT_NEAR(radio.get_error_ns(), -to_nanoseconds(kAsymmetry), 30);
+}
+
+TEST_F(FirstStepTest, RadioDoesNotWaitForAParentThatIsDown) {
+  const TestNetwork::Host& radio = start_radio();
+  second_relay.node.reset();
+  EXPECT_TRUE(network.run_until([&] { return radio.is_locked(); }, 4s));
+}
+
 TEST(RingReversalTest, HopsDoNotAwaitTheirLeasesInSeries) {
   constexpr std::size_t kRelayCount = 24;
   TestNetwork network;
