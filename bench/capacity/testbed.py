@@ -29,6 +29,7 @@ ENDPOINTS = {
 SERVER_TABLE = '[server]\nallowed_networks = ["10.0.0.0/8"]\n'
 SHORT_EXCHANGE = "--protocol=short"
 DERIVED_KEYS = "derived"
+KEY_ALGORITHMS = ["AES128", "SHA256-128", DERIVED_KEYS]
 WARMUP_S = 5
 CLIENT_RATE_HZ = 16
 
