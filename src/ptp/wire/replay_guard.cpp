@@ -3,8 +3,6 @@
 #include <boost/container_hash/hash.hpp>
 #include <tuple>
 
-#include "core/prefetch.hpp"
-
 namespace synctree {
 namespace {
 
@@ -26,23 +24,19 @@ std::uint64_t ReplayGuard::compute_nonce(const Endpoint& endpoint) const {
 
 bool ReplayGuard::has_own_nonce(const Endpoint& source, const Message& message) const {
   return message.freshness && (message.freshness->nonce == compute_nonce(source) ||
-                               peers_.contains(message.freshness->nonce));
+                               peers_.has_value(message.freshness->nonce));
 }
 
 void ReplayGuard::prefetch_peers(std::span<const Endpoint> sources) const {
-  for (const Endpoint& source : sources) {
-    const std::size_t bucket = peers_.bucket(compute_nonce(source));
-    if (const auto entry = peers_.begin(bucket); entry != peers_.end(bucket))
-      prefetch_object(*entry);
-  }
+  for (const Endpoint& source : sources) peers_.prefetch_value(compute_nonce(source));
 }
 
 FreshnessTlv ReplayGuard::make_tlv(const Endpoint& destination) {
   ++send_counter_;
   const std::uint64_t nonce = compute_nonce(destination);
-  const auto entry = peers_.find(nonce);
-  if (entry == peers_.end()) return {nonce, send_counter_};
-  Peer& peer = entry->second;
+  Peer* const entry = peers_.find_value(nonce);
+  if (entry == nullptr) return {nonce, send_counter_};
+  Peer& peer = *entry;
   auto echo = std::ranges::find(peer.nonces, destination.local_address_index,
                                 &PeerNonce::local_address_index);
   if (echo == peer.nonces.end()) echo = peer.nonces.begin();
@@ -71,8 +65,7 @@ ReplayVerdict ReplayGuard::check_message(const Endpoint& source, const Message& 
 
 ReplayVerdict ReplayGuard::check_freshness(const Endpoint& source, const FreshnessTlv& freshness,
                                            bool is_challenge) {
-  const auto entry = peers_.find(freshness.echoed_nonce);
-  Peer* peer = entry == peers_.end() ? nullptr : &entry->second;
+  Peer* peer = peers_.find_value(freshness.echoed_nonce);
   const auto accept_nonce = [&](PeerNonce& nonce) {
     nonce.recently_used = true;
     if (is_challenge) std::swap(nonce, peer->nonces.front());
@@ -88,10 +81,10 @@ ReplayVerdict ReplayGuard::check_freshness(const Endpoint& source, const Freshne
   }
   if (freshness.echoed_nonce != compute_nonce(source) ||
       freshness.echoed_counter <= (peer != nullptr ? peer->adoption_counter : eviction_counter_) ||
-      (peer == nullptr && peers_.size() >= kMaxEntryCount)) {
+      (peer == nullptr && peers_.get_size() >= kMaxEntryCount)) {
     return ReplayVerdict::kUnproven;
   }
-  peer = &peers_[freshness.echoed_nonce];
+  if (peer == nullptr) peer = &peers_.add_value(freshness.echoed_nonce);
   peer->address = source.address;
   peer->scope_id = source.get_scope_id();
   peer->send_counter = peer->adoption_counter = send_counter_;
@@ -148,15 +141,15 @@ ReplayVerdict ReplayGuard::check_third_party(const Endpoint& source, const Messa
 
 void ReplayGuard::evict_idle_entries(MonotonicTime now) {
   if (!eviction_limiter_.try_acquire(now, kEvictionInterval, 1)) return;
-  for (auto& [own_nonce, peer] : peers_) {
+  const std::size_t erased_count = peers_.erase_values([](Peer& peer) {
     const auto unused = std::remove_if(peer.nonces.begin(), peer.nonces.end(),
                                        [](const PeerNonce& nonce) { return !nonce.recently_used; });
     if (unused != peer.nonces.end()) peer.adoption_counter = peer.send_counter;
     peer.nonces.erase(unused, peer.nonces.end());
     for (PeerNonce& nonce : peer.nonces) nonce.recently_used = false;
-  }
-  if (std::erase_if(peers_, [](const auto& entry) { return entry.second.nonces.empty(); }) > 0)
-    eviction_counter_ = send_counter_;
+    return peer.nonces.empty();
+  });
+  if (erased_count > 0) eviction_counter_ = send_counter_;
   std::erase_if(third_party_streams_,
                 [](const auto& entry) { return !entry.second.recently_used; });
   for (auto& entry : third_party_streams_) entry.second.recently_used = false;

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <map>
 #include <tuple>
-#include <unordered_map>
 #include <unordered_set>
 #include <utility>
 #include <vector>
@@ -13,6 +12,7 @@
 #include "core/endpoint_hash.hpp"
 #include "core/rate_limiter.hpp"
 #include "ptp/wire/message.hpp"
+#include "ptp/wire/nonce_table.hpp"
 
 namespace synctree {
 
@@ -46,7 +46,7 @@ class ReplayGuard {
   [[nodiscard]] ReplayVerdict check_message(const Endpoint& source, const Message& message);
   /// Returns whether `endpoint` has sent a fresh message with a `FreshnessTlv`.
   [[nodiscard]] bool has_peer(const Endpoint& endpoint) const {
-    return peers_.contains(compute_nonce(endpoint));
+    return peers_.has_value(compute_nonce(endpoint));
   }
   /// Returns whether `message` has this side's nonce for `source` or for a current peer.
   [[nodiscard]] bool has_own_nonce(const Endpoint& source, const Message& message) const;
@@ -96,7 +96,7 @@ class ReplayGuard {
   std::uint64_t eviction_counter_ = 0;
   RateLimiter eviction_limiter_;
   /// By this side's nonce, which a peer echoes from both of its ports, even if a NAT changes them.
-  std::unordered_map<std::uint64_t, Peer> peers_;
+  NonceTable<Peer> peers_;
   std::vector<std::uint64_t> challenged_hashes_;  ///< A direct-mapped cache.
   /// The identity is the sender's choice, so the address keeps it from blocking another's stream.
   std::map<std::tuple<IpAddress, PortIdentity, MessageType>, ThirdPartyStream> third_party_streams_;
