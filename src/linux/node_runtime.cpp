@@ -242,6 +242,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
   void prefetch_sources(std::span<const Endpoint> sources) const override {
     node_.prefetch_clients(sources);
   }
+  void prefetch_token(TimestampToken token) const override { node_.prefetch_token(token); }
   void handle_packet(Instant now, const IncomingPacket& packet) override {
     node_.handle_packet(now, packet);
   }

@@ -71,6 +71,7 @@ class ServerWorker final : private TransportHandler {
   /// Returns false if the oscillator epoch has changed, which outdates the queued timestamps.
   bool update_snapshot();
 
+  void prefetch_token(TimestampToken token) const override { server_.prefetch_token(token); }
   void prefetch_sources(std::span<const Endpoint> sources) const override {
     server_.prefetch_clients(sources);
   }

@@ -53,6 +53,8 @@ class Node {
   void handle_packet(Instant now, const IncomingPacket& packet);
   /// Optional. Starts to load the state that `handle_packet` needs for the client at `source`.
   void prefetch_clients(std::span<const Endpoint> sources) const;
+  /// Optional. The same for `handle_timestamp`.
+  void prefetch_token(TimestampToken token) const;
   /// Optional. Adds the memory that the calls until `end_time` are likely to read.
   void describe_working_set(MonotonicTime end_time, WorkingSet& working_set) const;
   /// Returns a number that changes with that working set, unless memory is reallocated.

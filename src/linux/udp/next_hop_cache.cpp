@@ -41,7 +41,7 @@ void NextHopCache::store_next_hop(const Endpoint& client, const IpAddress& local
       entry, {client.address, next_hop, client.event_port, true,
               static_cast<std::uint8_t>(local_index), expiry.time_since_epoch() / 1us});
   if (!previous.is_used) {
-    if (++used_count_ > entries_.size() * 3 / 4) rebuild_table(now, std::nullopt);
+    if (++used_count_ > entries_.size() / 2) rebuild_table(now, std::nullopt);
   } else if (previous.next_hop != next_hop && now >= purge_time_ + kMinPurgeInterval) {
     purge_time_ = now;
     rebuild_table(now, previous.next_hop);
@@ -73,7 +73,7 @@ void NextHopCache::rebuild_table(MonotonicTime now,
     return entry.get_expiry() <= now || entry.next_hop == stale_next_hop;
   });
   used_count_ = kept_entries.size();
-  entries_.assign(std::max(2 * used_count_, kMinCapacity), {});
+  entries_.assign(std::max(3 * used_count_, kMinCapacity), {});
   for (const Entry& entry : kept_entries)
     entries_[find_index({entry.address, entry.event_port})] = entry;
 }

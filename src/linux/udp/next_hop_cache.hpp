@@ -56,7 +56,7 @@ class NextHopCache {
   }
   /// Returns the index of the entry for `client`, or of the unused entry where it belongs.
   [[nodiscard]] std::size_t find_index(const Endpoint& client) const;
-  /// Keeps the unexpired entries without `stale_next_hop`, in a table that they fill to a half.
+  /// Keeps the unexpired entries without `stale_next_hop`, in a table that they fill to a third.
   void rebuild_table(MonotonicTime now, const std::optional<MacAddress>& stale_next_hop);
 
   EndpointHash hash_;

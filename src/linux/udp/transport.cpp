@@ -226,6 +226,7 @@ void Transport::receive_timestamps() {
   const auto timestamps = sender_.receive_timestamps(poll_time_);
   if (timestamps.empty()) return;
   load_meter_.record_work(timestamps.size() * kTimestampWork);
+  for (const TransmitTimestamp& entry : timestamps) handler_.prefetch_token(entry.token);
   oscillator_.prepare_conversion();
   const bool is_valid = handler_.check_timestamps() && !is_discarding();
   for (const auto& [token, timestamp] : timestamps) {

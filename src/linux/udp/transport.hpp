@@ -15,6 +15,8 @@ class TransportHandler {
   virtual ~TransportHandler() = default;
   /// Called before the first packet of a batch is handled.
   virtual void prefetch_sources(std::span<const Endpoint> /*sources*/) const {}
+  /// Called for each timestamp of a batch before the first is handled.
+  virtual void prefetch_token(TimestampToken /*token*/) const {}
   /// Called after each batch of timestamps or event packets has been read, so that it covers all of
   /// them. If the oscillator may have jumped, it returns false, and the batch is dropped.
   virtual bool check_timestamps() { return true; }

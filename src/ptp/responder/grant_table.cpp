@@ -58,17 +58,17 @@ void GrantTable::prefetch_grantees(std::span<const Endpoint> endpoints) const {
 }
 
 void GrantTable::prefetch_slot(std::uint32_t slot_index) const {
-  prefetch_start(slots_[slot_index]);
+  if (slot_index < slot_count_) prefetch_start(get_slot(slot_index));
 }
 
 Grantee* GrantTable::find_slot(std::uint32_t slot_index) {
-  if (slot_index >= slots_.size()) return nullptr;
-  Slot& slot = slots_[slot_index];
+  if (slot_index >= slot_count_) return nullptr;
+  Slot& slot = get_slot(slot_index);
   return slot.grantee.in_table ? &slot.grantee : nullptr;
 }
 
 Grantee* GrantTable::find_due_grantee(MonotonicTime now) {
-  return next_deadline_ <= now ? &slots_[by_deadline_.get_first_slot()].grantee : nullptr;
+  return next_deadline_ <= now ? &get_slot(by_deadline_.get_first_slot()).grantee : nullptr;
 }
 
 Grantee& GrantTable::get_lowest_grantee() {
@@ -96,7 +96,7 @@ void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
     remove_grantee(grantee);
     return;
   }
-  Slot& slot = slots_[grantee.slot_index];
+  Slot& slot = get_slot(grantee.slot_index);
   const AdmissionRank rank = grantee.compute_rank(now);
   if (rank != grantee.rank || grantee.compute_demand(now) != grantee.demand) {
     add_demand(grantee, -1);
@@ -113,7 +113,7 @@ void GrantTable::reindex_grantee(Grantee& grantee, MonotonicTime now) {
 }
 
 void GrantTable::remove_grantee(Grantee& grantee) {
-  Slot& slot = slots_[grantee.slot_index];
+  Slot& slot = get_slot(grantee.slot_index);
   by_endpoint_.erase(by_endpoint_.iterator_to(slot));
   by_deadline_.remove_slot(grantee.slot_index);
   get_rank_list(slot.grantee.rank).erase(SlotList::s_iterator_to(slot));
@@ -138,13 +138,15 @@ GrantTable::Slot& GrantTable::allocate_slot() {
     free_slots_.pop_front();
     return slot;
   }
-  if (2 * slots_.size() == buckets_.size()) {
+  if (slot_count_ == buckets_.size() / 2) {
     std::vector<EndpointIndex::bucket_type> buckets(2 * buckets_.size());
     by_endpoint_.rehash({buckets.data(), buckets.size()});
     buckets_.swap(buckets);
   }
-  Slot& slot = slots_.emplace_back();
-  slot.grantee.slot_index = static_cast<std::uint32_t>(slots_.size() - 1);
+  if (slot_count_ % kBlockSize == 0)
+    blocks_.push_back(std::make_unique<std::array<Slot, kBlockSize>>());
+  Slot& slot = get_slot(slot_count_);
+  slot.grantee.slot_index = slot_count_++;
   return slot;
 }
 

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <array>
-#include <boost/container/deque.hpp>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/unordered_set.hpp>
 #include <cstdint>
+#include <memory>
 #include <vector>
 
 #include "core/endpoint_hash.hpp"
@@ -29,7 +29,7 @@ class GrantTable {
   }
   /// Starts to load what `find_grantee` will read, so that the cache misses of a batch overlap.
   void prefetch_grantees(std::span<const Endpoint> endpoints) const;
-  /// The same for `find_slot`. `slot_index` must have been in use.
+  /// The same for `find_slot`.
   void prefetch_slot(std::uint32_t slot_index) const;
   /// Returns null if the slot is unused.
   [[nodiscard]] Grantee* find_slot(std::uint32_t slot_index);
@@ -46,14 +46,14 @@ class GrantTable {
 
   template <typename Visitor>
   void visit_grantees(Visitor visitor) {
-    for (Slot& slot : slots_) {
-      if (slot.grantee.in_table) visitor(slot.grantee);
+    for (std::uint32_t index = 0; index < slot_count_; ++index) {
+      if (Grantee& grantee = get_slot(index).grantee; grantee.in_table) visitor(grantee);
     }
   }
   template <typename Visitor>
   void visit_grantees(Visitor visitor) const {
-    for (const Slot& slot : slots_) {
-      if (slot.grantee.in_table) visitor(slot.grantee);
+    for (std::uint32_t index = 0; index < slot_count_; ++index) {
+      if (const Grantee& grantee = get_slot(index).grantee; grantee.in_table) visitor(grantee);
     }
   }
 
@@ -61,9 +61,7 @@ class GrantTable {
   [[nodiscard]] std::size_t get_size() const { return by_endpoint_.size(); }
   [[nodiscard]] std::size_t get_count(AdmissionRank rank) const;
   /// Used slots have an index below this.
-  [[nodiscard]] std::uint32_t get_slot_count() const {
-    return static_cast<std::uint32_t>(slots_.size());
-  }
+  [[nodiscard]] std::uint32_t get_slot_count() const { return slot_count_; }
   [[nodiscard]] const DemandTotals& get_demand() const { return demand_; }
   /// Returns what the grantees of `min_rank` and above need at their least rates.
   [[nodiscard]] ResourceRates get_reservation(AdmissionRank min_rank = {}) const;
@@ -110,15 +108,20 @@ class GrantTable {
       boost::intrusive::equal<AddressEqual>, boost::intrusive::power_2_buckets<true>>;
   using SlotList =
       boost::intrusive::list<Slot, boost::intrusive::member_hook<Slot, RankHook, &Slot::rank_hook>>;
-  using BlockOptions = boost::container::deque_options_t<boost::container::block_size<64>>;
+  static constexpr std::uint32_t kBlockSize = 64;
 
+  [[nodiscard]] Slot& get_slot(std::uint32_t slot_index) const {
+    return (*blocks_[slot_index / kBlockSize])[slot_index % kBlockSize];
+  }
   Slot& allocate_slot();
   SlotList& get_rank_list(AdmissionRank rank);
   /// `sign` is 1 to add `Grantee::demand` to the totals, and -1 to remove it.
   void add_demand(const Grantee& grantee, int sign);
   void cache_next_deadline();
 
-  boost::container::deque<Slot, std::allocator<Slot>, BlockOptions> slots_;
+  /// Not a deque, whose subscript operator divides by a variable.
+  std::vector<std::unique_ptr<std::array<Slot, kBlockSize>>> blocks_;
+  std::uint32_t slot_count_ = 0;
   std::vector<EndpointIndex::bucket_type> buckets_;
   EndpointIndex by_endpoint_;
   DeadlineHeap by_deadline_;

@@ -80,6 +80,10 @@ class Server {
     table_.prefetch_grantees(sources);
     port_.prefetch_peers(sources);
   }
+  /// Starts to load what `handle_timestamp` reads for `token`.
+  void prefetch_token(TimestampToken token) const {
+    table_.prefetch_slot(SyncToken::unpack(token).slot_index);
+  }
   /// Handles a Delay_Req, or the request and cancel TLVs of a Signaling message.
   void handle_message(Instant now, const IncomingPacket& packet, const Message& message);
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
