@@ -70,6 +70,12 @@ Sorting the radios by their first parent keeps most tables out of most processes
 Pickling the two dataclasses as constructor calls saves about a quarter of the load by itself. I had guessed a half.
 I rejected a fetch in each process: with random second parents, every server would send its table eight times.
 
+## Settings for single nodes
+
+Each `plan` started one `synctreectl check-config` for each distinct combination of settings, so for each `[settings.node.NAME]`. The benchmark's inventory has none, which hid it.
+A later plan now checks only the affected nodes, unless the classes or `sa.cfg` have changed. One new row below 400 such relays took 4.1 s of CPU, and takes 0.5 s (`run`).
+A first plan and `commission` still pay about 9 ms of CPU for each such node.
+
 ## Where the time went, commissioned, before that
 
 | Phase, in order | s |

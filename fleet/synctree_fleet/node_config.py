@@ -166,7 +166,7 @@ class ConfigBuilder:
                     peers[key] = node
         return peers
 
-    def validate_settings(self, key_text: str) -> None:
+    def validate_settings(self, candidates: list[Node], key_text: str) -> None:
         """Has synctreed's parser load one configuration for each combination of settings."""
 
         def validate_node(node: Node) -> None:
@@ -179,7 +179,7 @@ class ConfigBuilder:
 
         nodes: dict[object, Node] = {
             (node.settings, node.interface, bool(node.gnss_error_ns), ":" in node.address): node
-            for node in reversed(self.plan.inventory.values())
+            for node in reversed(candidates)
             if not node.settings.is_empty and not node.third_party
         }
         nodes |= self.select_third_party_peers()

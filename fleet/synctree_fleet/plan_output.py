@@ -16,9 +16,10 @@ import tomli_w
 from .analysis import Analysis
 from .capped_survey import select_capped_surveys
 from .classes import Table, list_trace_tables
-from .config_files import iterate_configs, write_outdated_configs
+from .config_files import has_changed_since, iterate_configs, write_outdated_configs
 from .declarations import Declarations
 from .files import InputError, read_text_file
+from .inventory import Node
 from .key_file import (
     SA_FILE_PATH,
     KeyRing,
@@ -154,15 +155,25 @@ def run_writers(
     return [result for result, _ in replies]
 
 
+def list_unvalidated_nodes(plan: Plan, ring: KeyRing | None) -> list[Node]:
+    """The stored plan has validated the unaffected nodes, unless the keys have changed since."""
+    time_ns, key_path = find_stamp_time_ns(plan), f"{plan.directory}/{SA_FILE_PATH}"
+    if time_ns is None or plan.rotates_key or (ring and has_changed_since(key_path, time_ns)):
+        return list(plan.inventory.values())
+    return plan.list_affected_nodes()
+
+
 def write_configs_and_state(
     plan: Plan, ring: KeyRing | None, load_records: RecordLoader | None, transaction: Transaction
 ) -> tuple[dict[str, tuple[int, bool]], list[str]]:
     """Returns `planned_edits`, which the state of a parent process lacks, and the notices."""
     notices = load_records(plan) if load_records else []
+    builder = ConfigBuilder(plan)
+    builder.validate_settings(list_unvalidated_nodes(plan, ring), ring.text if ring else "")
     if ring:
         notices += revoke_link_keys(plan, ring)
         ring.write_known_keys(transaction)
-    builder, process_count = ConfigBuilder(plan), count_processes(len(plan.inventory))
+    process_count = count_processes(len(plan.inventory))
     nodes = list(builder.plan.inventory.values())
     if plan.affected_names is not None and len(plan.affected_names) < MIN_NODES_PER_PROCESS:
         process_count = min(process_count, 4)
@@ -196,7 +207,6 @@ def write_plan(plan: Plan, load_records: RecordLoader | None = None) -> PlanSumm
     process_count = count_processes(len(plan.inventory))
     with Transaction(plan.directory) as transaction:
         ring = prepare_key_file(plan, transaction) if document["authentication"] else None
-        ConfigBuilder(plan).validate_settings(ring.text if ring else "")
         writers: list[Callable[[Transaction], Any]] = [
             functools.partial(write_configs_and_state, plan, ring, load_records),
             functools.partial(write_report, plan, ring),

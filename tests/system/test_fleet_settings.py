@@ -117,6 +117,25 @@ def test_bad_setting_is_named_and_changes_nothing(tmp_path, settings, message):
     assert read_config(tmp_path, "mixed") == expected
 
 
+def test_later_plan_validates_the_settings_of_a_new_row(tmp_path):
+    settings = "[settings.relay]\nrate_hz = 0"
+    run_plan(tmp_path, INVENTORY, settings)
+    inventory = INVENTORY + "new,relay,192.0.2.5,gm-a gm-b,ocxo,fibre"
+    assert "the settings of new" in run_plan(tmp_path, inventory, settings, 2).stderr
+
+
+def test_later_plan_validates_an_unchanged_row_against_edited_keys(tmp_path):
+    run_plan(tmp_path, INVENTORY)
+    key_path = tmp_path / "plan/configs/sa.cfg"
+    text = key_path.read_text()
+    key_path.write_text(f"{text}[security_association]\nspp 1\n7 SHA256-128 HEX:{'ab' * 32}\n")
+    settings = "[settings.node.mixed]\nparent.authentication = { spp = 1, active_key_id = 7 }"
+    run_plan(tmp_path, INVENTORY, settings)
+    key_path.write_text(text)
+    inventory = INVENTORY + "new,radio,192.0.2.5,gm-a gm-b,ocxo,fibre"
+    assert "the settings of mixed" in run_plan(tmp_path, inventory, settings, 2).stderr
+
+
 @pytest.mark.parametrize(
     "old, new, message",
     [
