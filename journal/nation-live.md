@@ -154,3 +154,12 @@ Neither remedy is built.
   sampling was never 40 ms late. So the likely cause is a queue of up to 600 ms on the path, which the three requests for each gap then lengthen. A host sends about 10 MB/s, much of it the padding of event messages.
   The gateway should compress its datagrams, and repeat nothing while a path's latency is over the retention time.
 - **Two hosts were void for the cold start's first 4.7 s,** in which a radio host ran for 1.8 s and waited for 2.8 s. They had about 3,800 radios each. A quarter fewer radios on each host should leave room for that peak.
+
+## The third attempt: questions
+
+The gateway now compresses and repeats less, and a radio's first step waits for two precise paths. Neither has run on separate machines, and one machine holds a tenth of the radios.
+
+4. Is the run valid now, and is the worst locked error within 200 ns through the first locks after the power cut?
+5. Does the power cut give one incident in place of 1,331 alerts?
+
+Two hosts of 84 were void for the cold start's peak, so this run has 100 machines of 8 cores: 3,030 radios on each, a fifth fewer than those two had.
