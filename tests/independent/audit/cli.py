@@ -5,9 +5,11 @@ import json
 import random
 import signal
 import socket
+import subprocess
 import sys
 from pathlib import Path
 
+from .deep_scenario import format_scenario
 from .deployment import Deployment, TopologyBuilder, generate_steps
 from .deployment import load_deployment, save_deployment
 from .host_summary import merge_summaries, summarize_host
@@ -15,6 +17,8 @@ from .lab_trace import check_trace
 from .launcher import launch_host
 from .model import PROMISES, SECOND_NS, History
 from .network_checks import check_network
+from .testbed.launcher import make_record
+from .testbed.verdicts import check_record, format_verdicts
 
 EXAMPLE_COUNT = 5
 
@@ -76,6 +80,39 @@ def run_check_trace(options: argparse.Namespace) -> int:
     return print_report(check_trace(options.scenario, options.trace))
 
 
+def run_generate_scenario(options: argparse.Namespace) -> int:
+    options.scenario.write_text(format_scenario(options.seed))
+    return 0
+
+
+def run_record(options: argparse.Namespace) -> int:
+    programs = options.build_directory, options.old_daemon, options.ptp4l
+    make_record(options.record_directory, *programs, options.seed, options.fault_duration_s)
+    return 0
+
+
+def run_check_record(options: argparse.Namespace) -> int:
+    report = check_record(options.record_directory)
+    (options.record_directory / "verdicts.json").write_text(json.dumps(report, indent=2))
+    print(format_verdicts(report))
+    verdicts = {row["verdict"] for row in report["promises"].values()}
+    return 0 if verdicts <= {"held", "not covered"} else 1
+
+
+def add_testbed_commands(commands: "argparse._SubParsersAction[argparse.ArgumentParser]") -> None:
+    record = commands.add_parser("record", help="run the testbed in namespaces, as root")
+    record.add_argument("record_directory", type=Path)
+    record.add_argument("--build-directory", type=Path, default=Path("build"))
+    record.add_argument("--old-daemon", type=Path, help="the synctreed of half of the nodes")
+    record.add_argument("--ptp4l", type=Path, nargs="+", default=[Path("ptp4l")])
+    record.add_argument("--seed", type=int, default=1)
+    record.add_argument("--fault-duration-s", type=float, default=240)
+    record.set_defaults(handler=run_record)
+    check = commands.add_parser("check-record", help="check a record of the testbed")
+    check.add_argument("record_directory", type=Path)
+    check.set_defaults(handler=run_check_record)
+
+
 def add_generate_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--hosts", nargs="+", required=True, help="the grandmasters' host first")
     defaults = {
@@ -122,6 +159,11 @@ def build_parser() -> argparse.ArgumentParser:
     trace.add_argument("scenario", type=Path)
     trace.add_argument("trace", type=Path)
     trace.set_defaults(handler=run_check_trace)
+    scenario = commands.add_parser("generate-scenario", help="write a lab scenario of eight hops")
+    scenario.add_argument("scenario", type=Path)
+    scenario.add_argument("--seed", type=int, default=1)
+    scenario.set_defaults(handler=run_generate_scenario)
+    add_testbed_commands(commands)
     return parser
 
 
@@ -129,6 +171,6 @@ def main() -> int:
     options = build_parser().parse_args()
     try:
         return options.handler(options)
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, subprocess.CalledProcessError) as error:
         print(f"{options.command}: {error}", file=sys.stderr)
         return 2
