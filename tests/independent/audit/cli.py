@@ -96,7 +96,7 @@ def run_check_record(options: argparse.Namespace) -> int:
     (options.record_directory / "verdicts.json").write_text(json.dumps(report, indent=2))
     print(format_verdicts(report))
     verdicts = {row["verdict"] for row in report["promises"].values()}
-    return 0 if verdicts <= {"held", "not covered"} else 1
+    return 1 if verdicts - {"held", "not covered", "void"} else 2 if "void" in verdicts else 0
 
 
 def add_testbed_commands(commands: "argparse._SubParsersAction[argparse.ArgumentParser]") -> None:

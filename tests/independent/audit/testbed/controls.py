@@ -5,7 +5,7 @@ from typing import Callable
 import numpy as np
 
 from ..deployment import FIRST_IDENTITY
-from ..model import HOLDOVER, SECOND_NS, Fault
+from ..model import HOLDOVER, LOCKED, SECOND_NS, Fault
 from .capture import ANNOUNCE, DELAY_REQ, FOLLOW_UP, LINK_ITEM, STATUS_ITEM, has_item
 from .manifest import Event
 from .record import Record
@@ -72,7 +72,8 @@ def plant_dead_grandmasters(record: Record) -> None:
 
 def plant_no_first_lock(record: Record) -> None:
     record.manifest.faults.clear()
-    record.readings[RELAY]["state"] = HOLDOVER
+    states = record.readings[RELAY]["state"]
+    states[states == LOCKED] = HOLDOVER
 
 
 def plant_false_relation(record: Record) -> None:

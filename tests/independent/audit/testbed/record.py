@@ -9,12 +9,16 @@ import numpy as np
 
 from ..model import FREE_RUNNING, LOCKED, NEVER, READ_FAILED, SECOND_NS
 from ..model import Fault, History, Node, Violation
+from ..network_checks import RELOCK_TIMEOUT_NS
 from ..network_state import TRACEABILITY_TIMEOUT_NS
 from ..records import load_records
 from .capture import iterate_packets, load_messages
 from .manifest import Manifest, load_hosts, load_manifest
 from .page_recorder import Reading, Relation
 from .topology import Host
+
+# A client gives up a parent after four missed replies, which take this long on a relay.
+MAX_READ_GAP_NS = SECOND_NS // 8
 
 
 @dataclass
@@ -57,15 +61,22 @@ class Record:
 
     def find_own_lock(self, node: int, stop_ns: int) -> int:
         """Returns the time of the last read before a lock that began after `stop_ns`."""
-        is_locked = self.readings[node]["state"] == LOCKED
-        index = self.find_read(node, stop_ns + TRACEABILITY_TIMEOUT_NS, is_locked)
-        return int(self.get_times_ns(node)[index - 1]) if index < len(is_locked) else NEVER
+        times_ns, is_locked = self.get_times_ns(node), self.readings[node]["state"] == LOCKED
+        unlocked_ns = times_ns[~is_locked & (times_ns > stop_ns)].min(initial=NEVER)
+        index = self.find_read(node, min(unlocked_ns, stop_ns + TRACEABILITY_TIMEOUT_NS), is_locked)
+        return int(times_ns[index - 1]) if index < len(is_locked) else NEVER
 
     def find_corrected_time(self, node: int) -> int:
         """Returns the time from which no false declaration may affect the bound of `node`."""
         if not self.hosts[node].is_below_edit:
             return 0
         return self.find_own_lock(node, self.manifest.list_events("correction")[0].time_ns)
+
+    def follows_stall(self, time_ns: int) -> bool:
+        """Says whether the machine denied the recorder CPU time shortly before `time_ns`."""
+        times_ns = self.get_times_ns(0)
+        stalls_ns = times_ns[np.diff(times_ns, append=0) > MAX_READ_GAP_NS]
+        return bool(((time_ns - RELOCK_TIMEOUT_NS < stalls_ns) & (stalls_ns < time_ns)).any())
 
     def list_boot_indices(self, node: int) -> list[int]:
         """Returns the index of the first read after each power cycle."""

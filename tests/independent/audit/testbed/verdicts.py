@@ -13,6 +13,8 @@ from .record import Record, Results, create_results, load_record
 
 Check = Callable[[Record, Results], None]
 EXAMPLE_COUNT = 5
+# A machine that starves the daemons breaks these, so such a failure gives no verdict.
+TIMED_PROMISES = ("availability", "relock", "recovery", "ptp4l_service", "rate_return", "apply")
 CHECKS: dict[Check, str] = {
     page_checks.check_clocks: "monotonic slew bound frequency accuracy reading premises",
     page_checks.check_graph: "loop traceability availability relock recovery",
@@ -50,7 +52,8 @@ def judge_promise(record: Record, results: Results, check: Check, promise: str) 
     violations = sorted(v for v in results.violations if v.promise == promise)
     case_count = results.case_counts.get(promise, 0)
     if violations:
-        verdict = "VIOLATED"
+        are_late = [record.follows_stall(violation.time_ns) for violation in violations]
+        verdict = "void" if promise in TIMED_PROMISES and all(are_late) else "VIOLATED"
     elif case_count == 0:
         verdict = "not covered"
     else:

@@ -2,7 +2,6 @@
 
 import hmac
 import re
-from bisect import bisect_left, bisect_right
 
 import numpy as np
 
@@ -28,7 +27,7 @@ ICV_SIZE = 16
 
 def select_sent(record: Record, node: int) -> np.ndarray:
     senders = record.messages["sender"]
-    return record.messages[bisect_left(senders, node) : bisect_right(senders, node)]
+    return record.messages[slice(*senders.searchsorted([node, node + 1]))]
 
 
 def carries_time(messages: np.ndarray) -> np.ndarray:
