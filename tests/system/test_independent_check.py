@@ -1,8 +1,10 @@
 """Applies the independent check to real daemons on one machine, and to the lab's traces."""
 
 import json
+import random
 import subprocess
 import sys
+import time
 from contextlib import ExitStack
 
 import numpy as np
@@ -11,6 +13,7 @@ import pytest
 from audit.deployment import load_deployment
 from audit.model import HOLDOVER, LOCKED, SECOND_NS
 from audit.records import ARRIVAL, READING
+from audit.testbed.oscillator import generate_oscillator
 from harness import BUILD_DIRECTORY, SOURCE_DIRECTORY, SYNCTREE_LAB, allocate_address, run_command
 
 AUDIT = [sys.executable, SOURCE_DIRECTORY / "tests/independent/run"]
@@ -106,6 +109,29 @@ def check_scenario(mode, name, directory, expected_status=0):
 )
 def test_lab_trace_keeps_promises(mode, name, tmp_path):
     assert check_scenario(mode, name, tmp_path)["locked_read_count"] > 1000
+
+
+def test_generated_scenario_of_eight_hops_keeps_promises(tmp_path):
+    run_audit("generate-scenario", tmp_path / "deep.toml", "--seed", "1")
+    report = check_scenario("simulate", tmp_path / "deep.toml", tmp_path / "output")
+    assert report["relock_count"] > 32
+    assert report["finally_unlocked_count"] == 0
+
+
+def test_preloaded_oscillator_follows_the_formula_of_the_checker():
+    oscillator = generate_oscillator(random.Random(1), time.monotonic_ns())
+    clocks = time.CLOCK_MONOTONIC, time.CLOCK_MONOTONIC_RAW, time.CLOCK_MONOTONIC
+    program = f"import time; print(*map(time.clock_gettime_ns, {clocks} * 100))"
+    output = run_command(
+        "env",
+        f"LD_PRELOAD={BUILD_DIRECTORY}/test-bin/libaudit_oscillator.so",
+        f"AUDIT_OSCILLATOR={' '.join(map(repr, oscillator))}",
+        *(sys.executable, "-c", program),
+    ).stdout
+    before_ns, raw_ns, after_ns = np.array(output.split(), int).reshape(-1, 3).T
+    assert (np.abs(oscillator.compute_phase_ns(before_ns)) > 100_000).all()
+    monotonic_ns = oscillator.convert_to_monotonic(raw_ns)
+    assert ((before_ns - 1 <= monotonic_ns) & (monotonic_ns <= after_ns + 1)).all()
 
 
 def test_trace_with_undeclared_asymmetry_fails(tmp_path):

@@ -130,6 +130,11 @@ def plant_shared_secret(record: Record) -> None:
     record.key_files[RELAY] = record.key_files[SIBLING]
 
 
+def plant_holdover_in_rotation(record: Record) -> None:
+    start_ns = record.manifest.list_events("rotation_start")[0].time_ns
+    record.readings[RELAY]["state"][record.get_times_ns(RELAY).searchsorted(start_ns)] = HOLDOVER
+
+
 def plant_silent_ptp4l(record: Record) -> None:
     node, offsets = record.ptp4l_offsets.popitem()
     record.ptp4l_offsets[node] = offsets[offsets["time_ns"] < record.end_ns - 31 * SECOND_NS]
@@ -173,5 +178,5 @@ CONTROLS: dict[str, Callable[[Record], None]] = {
     "ptp4l_service": plant_silent_ptp4l,
     "fast_path": plant_udp_path,
     "unexpected_exit": add_event("exit", 1),
-    "apply": plant_false_class,
+    "apply": plant_holdover_in_rotation,
 }
