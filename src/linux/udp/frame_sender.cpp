@@ -1,5 +1,6 @@
 #include "linux/udp/frame_sender.hpp"
 
+#include <linux/net_tstamp.h>
 #include <netinet/udp.h>
 
 #include "core/prefetch.hpp"
@@ -107,9 +108,7 @@ std::size_t FrameSender::PacketSocket::send_frames(std::size_t count, bool is_st
 FrameSender::FrameSender(const RuntimeConfig& config)
     : event_socket_(config, Channel::kEvent),
       general_socket_(config, Channel::kGeneral),
-      // A report with its frame is a clone, which costs the kernel less than an empty new packet.
-      timestamping_flags_(
-          select_report_flags(compute_timestamping_flags(config.timestamp_mode), true)) {
+      timestamping_flags_(compute_timestamping_flags(config.timestamp_mode)) {
   set_timestamping_flags(get_event_descriptor(), timestamping_flags_);
 }
 
@@ -188,6 +187,7 @@ void FrameSender::send_frames(
     const std::function<void(const OutgoingPacket&)>& handle_unsent_packet) {
   PacketSocket& socket = get_socket(channel);
   if (socket.frames.empty()) return;
+  if (channel == Channel::kEvent) update_frame_reports();
   const std::span frames(socket.frames.data(), socket.frames.size());
   const std::size_t sent_count = send_runs(socket, now);
   counters.raw_frame_count += sent_count;
@@ -224,6 +224,13 @@ std::size_t FrameSender::send_runs(PacketSocket& socket, MonotonicTime now) {
     break;
   }
   return first - socket.frames.begin();
+}
+
+void FrameSender::update_frame_reports() {
+  const int flags = select_report_flags(timestamping_flags_ | SOF_TIMESTAMPING_OPT_TSONLY,
+                                        timestamp_table_.needs_frames());
+  if (std::exchange(timestamping_flags_, flags) != flags)
+    set_timestamping_flags(get_event_descriptor(), flags);
 }
 
 }  // namespace synctree

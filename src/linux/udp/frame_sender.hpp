@@ -85,6 +85,8 @@ class FrameSender {
   }
   /// Returns how many of the frames of `socket` were sent.
   [[nodiscard]] std::size_t send_runs(PacketSocket& socket, MonotonicTime now);
+  /// Makes each timestamp come with its frame, while the table needs that.
+  void update_frame_reports();
 
   PacketSocket event_socket_;
   PacketSocket general_socket_;
