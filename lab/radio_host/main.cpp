@@ -30,6 +30,8 @@ class RadioHost {
     for (const std::string path : arguments) {
       if (path == kSendReportsOption) {
         sends_reports_ = true;
+      } else if (path == kSkipCheckpointsOption) {
+        stores_checkpoints_ = false;
       } else {
         configs_.emplace(path, load_config(path));
       }
@@ -57,11 +59,12 @@ class RadioHost {
         continue;
       }
       const std::string path = std::exchange(partial_line_, {});
-      if (const DaemonConfig& config = configs_.at(path); config.metrics_endpoint) {
+      if (DaemonConfig& config = configs_.at(path); config.metrics_endpoint) {
         daemons_.emplace_back(loop_, path);
       } else {
         loop_.set_min_wake_interval(
             from_seconds(1 / (kWakeUpsPerTick * std::max(config.node.rate_hz, kMinTickRateHz))));
+        config.runtime.stores_checkpoint = stores_checkpoints_;
         radios_.emplace_back(loop_, config, sends_reports_);
         timer_.set_deadline(read_monotonic_time());
       }
@@ -79,6 +82,7 @@ class RadioHost {
   }
 
   bool sends_reports_ = false;
+  bool stores_checkpoints_ = true;
   std::map<std::string, DaemonConfig> configs_;
   EventLoop loop_;
   Timer timer_{loop_, [this] { run_due_radios(); }};

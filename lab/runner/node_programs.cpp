@@ -94,6 +94,10 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
     if (process.is_radio_host) {
       command.arguments = {prefix / kRadioHostPath};
       if (!servers.metrics_endpoints.empty()) command.arguments.emplace_back(kSendReportsOption);
+      if (std::ranges::all_of(
+              process.nodes, [&](NodeIndex node) { return scenario.nodes[node].events.empty(); })) {
+        command.arguments.emplace_back(kSkipCheckpointsOption);
+      }
       for (const NodeIndex node : process.nodes) {
         command.arguments.push_back(directory.get_node_directory(node) / kConfigFileName);
       }

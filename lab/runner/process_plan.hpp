@@ -10,6 +10,8 @@ namespace synctree::lab {
 inline constexpr std::size_t kMaxRadiosPerHost = 500;
 /// Makes the radios of a radio host report to their parents, as daemons do.
 inline constexpr std::string_view kSendReportsOption = "--send-reports";
+/// Makes them store no checkpoint, which only a restart reads.
+inline constexpr std::string_view kSkipCheckpointsOption = "--skip-checkpoints";
 
 struct PlannedProcess {
   std::vector<NodeIndex> nodes;  ///< Ascending. They crash, pause and restart together.

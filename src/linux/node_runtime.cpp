@@ -220,6 +220,7 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
                         : decode_checkpoint(data);
   }
   void store_checkpoint(const CheckpointRecord& record) override {
+    if (!runtime_config_.stores_checkpoint) return;
     PageFile& file = page_writer_.get_file();
     const bool is_first_record = file.get_section(PageSection::kCheckpoint).empty();
     file.store_section(PageSection::kCheckpoint, encode_checkpoint(record));
