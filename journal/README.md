@@ -94,6 +94,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [Packet rings, and the roofline against chronyd](packet-rings.md)
 - [The fast path](fast-path.md)
 - [The cost of an exchange, and the peaks of a server's load](exchange-cost.md)
+- [What separates the daemon from the prototype](capacity-gap.md)
 - [Transmit timestamps](transmit-timestamps.md)
 - [Admission by measured load](admission.md)
 - [Overload lowers rates](overload.md)

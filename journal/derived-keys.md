@@ -67,7 +67,7 @@ A relay still relays its clients' reports to the fleet tool without their signat
 | The same | Idle, two runs | 30,000 | 0.94, 0.98 | 1.01, 1.05 |
 
 I expected the prefetch to hide the map's nodes, but each lookup still follows two dependent pointers. A third idle run, whose host stalled, gave 1.14 against 1.35, and 1.14 against 1.07.
-The remaining 0.07 µs comes on top of the kernel's share of an exchange; a whole daemon's capacity was not measured with link keys.
+The remaining 0.07 µs comes on top of the kernel's share of an exchange; it is [2.4% of a whole daemon's cost](capacity-gap.md#derived-keys).
 
 Each signed packet also compared its source with every allowed network in turn, a byte at a time. That is one entry for each client in a planned fleet. It is now a binary search in merged ranges.
 

@@ -86,7 +86,9 @@ What stands in the way of the goals:
 
 - In the last split trials that passed, an exchange took 6.9 to 7.8 µs against chronyd's 14.8 to 15.5, or about half. A daemon that cost nothing would give 2.5 times chronyd.
 - One binary's cost moved between 6.3 and 10 µs from trial to trial. A search ends below the first trial that fails, and the relay then lowers rates or exceeds 10 ms, so it passes at about 80% of its core.
-- A signed exchange has 15% in SHA-256, and 3.4% in the replay table, which is a `std::unordered_map`.
+- A signed exchange has 15% in SHA-256, and 3.4% in the replay table, which was a `std::unordered_map`.
+
+The failures by latency were [traced later](capacity-gap.md).
 
 ## The other requirements
 
