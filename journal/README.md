@@ -122,6 +122,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [A later `plan` of 300,000 radios](fleet-plan-speed.md)
 - [Two grandmasters that drift apart](slow-spoof.md)
 - [A common holdover without grandmasters](common-holdover.md)
+- [Aligning roots that list no path to each other](root-alignment.md)
 - [Reports up the tree](reports-up-the-tree.md)
 - [Suggesting a declaration from a recording](replay.md)
 

@@ -251,7 +251,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [The flag of a past leap second was ignored beside an impossible UTC offset](stale-leap-flag-with-impossible-offset.md)
 - [On a stalled disk, an applied reload looked like a failed one](stalled-disk-reload-reported-as-failed.md)
 - [A standby's recreated interface stopped the relay](standby-interface-stops-relay.md)
-- [A standby's frequency fault cuts the relative bound (open)](standby-step-cuts-relative-bound.md)
+- [A standby's frequency fault cuts the relative bound (a limit)](standby-step-cuts-relative-bound.md)
 - [A steered node waited twice for a majority](steered-first-lock-waits-twice.md)
 - [A test read a steered PHC's frequency during its alignment](steered-frequency-test-read-a-transient.md)
 - [After a jump of a steered PHC, later timestamps are refused (open)](steered-jump-refuses-later-timestamps.md)

@@ -23,6 +23,8 @@ class Steering {
   [[nodiscard]] TimeEstimate update_estimate(const TimeSet& set,
                                              const std::optional<SourceEstimate>& offered,
                                              double phase_budget_ns = HUGE_VAL);
+  /// Changes the rate that the next estimate holds without a better source.
+  void shift_rate(double change_ppb) { holdover_rate_ppb_ += change_ppb; }
   /// Returns the standard deviation of the time of the last estimate.
   [[nodiscard]] double get_sigma_ns() const { return deviations_.time_ns; }
 

@@ -367,6 +367,12 @@ class NodeRuntime::Implementation final : public NodeOutput, public TransportHan
     ClientObjections objections;
     for (const auto& worker : workers_) worker->append_objections(objections);
     node_.set_worker_objections(std::move(objections));
+    const MonotonicTime now = read_monotonic_time();
+    for (const auto& worker : workers_) {
+      if (now >= worker->get_anchor_demand()) continue;
+      if (const auto offset = worker->find_holdover_offset(now))
+        node_.add_holdover_offset(now, *offset);
+    }
   }
 
   void complete_call() {

@@ -113,6 +113,11 @@ void ServerWorker::append_objections(ClientObjections& objections) const {
   std::ranges::copy(server_.get_objections(), std::back_inserter(objections));
 }
 
+std::optional<HoldoverOffset> ServerWorker::find_holdover_offset(MonotonicTime now) {
+  const auto lock = lock_state();
+  return server_.get_anchors().get_offsets().find_median(now);
+}
+
 void ServerWorker::append_client_contacts(std::vector<ClientContact>& contacts) {
   const auto lock = lock_state();
   append_contacts(server_.list_clients(oscillator_.read_instant()),

@@ -56,6 +56,7 @@ class ServerWorker final : private TransportHandler {
   void accumulate_counters(RuntimeCounters& counters) const;
   [[nodiscard]] std::vector<ClientStatus> list_clients() const;
   void append_objections(ClientObjections& objections) const;
+  [[nodiscard]] std::optional<HoldoverOffset> find_holdover_offset(MonotonicTime now);
   /// Moves the received NetSync Monitor packets, which only the node handles, to `handler`.
   void forward_packets(const std::function<void(const IncomingPacket&)>& handler);
   void append_client_contacts(std::vector<ClientContact>& contacts);

@@ -69,7 +69,8 @@ std::vector<Anchor> merge_paths(std::vector<Anchor> paths, bool uses_only_shorte
 
 }  // namespace
 
-void AnchorCollector::send_requests(MonotonicTime now, MonotonicTime demand_expiry) {
+void AnchorCollector::send_requests(MonotonicTime now, MonotonicTime demand_expiry,
+                                    const HoldoverOffsetFinder& find_offset) {
   // Each hop passes on less than it got, so relays that serve each other do not keep a demand up.
   const auto demand_s = (demand_expiry - now) / 1s - 1;
   if (now < request_time_ || demand_s <= 0) return;
@@ -79,6 +80,7 @@ void AnchorCollector::send_requests(MonotonicTime now, MonotonicTime demand_expi
     if (reply == nullptr || now >= reply->request_time + kTableTimeout) continue;
     Message request{.type = MessageType::kSignaling, .target_port = reply->identity};
     request.anchor_demand_s = static_cast<std::uint16_t>(demand_s);
+    request.holdover_offset = find_offset(*parent);
     port_.send_message(parent->get_session().get_config().endpoint, request);
   }
 }

@@ -1,6 +1,7 @@
 // Relates a node's oscillator to those of the relays above it, from its links and their tables.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "core/rate_limiter.hpp"
@@ -15,6 +16,9 @@ namespace synctree {
   return limiter.try_acquire(now, Duration{1s} / 16, 8);
 }
 
+/// Returns the offset that a request to a parent carries.
+using HoldoverOffsetFinder = std::function<std::optional<HoldoverOffset>(const Candidate&)>;
+
 class AnchorCollector {
  public:
   /// `parents` must outlive the collector.
@@ -22,7 +26,8 @@ class AnchorCollector {
       : parents_(parents), port_(port) {}
 
   /// Asks each parent for its table, if that is due, and to keep it until `demand_expiry`.
-  void send_requests(MonotonicTime now, MonotonicTime demand_expiry);
+  void send_requests(MonotonicTime now, MonotonicTime demand_expiry,
+                     const HoldoverOffsetFinder& find_offset);
   /// Takes the relation item of `message`, if `source` is a parent.
   void handle_message(MonotonicTime now, const Endpoint& source, const Message& message);
 

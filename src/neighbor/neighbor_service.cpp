@@ -60,7 +60,7 @@ void NeighborService::handle_message(MonotonicTime now, const Endpoint& source,
 
 void NeighborService::update_table(const NeighborContext& context, MonotonicTime demand_expiry,
                                    EncodedAnchorTable& table) {
-  collector_.send_requests(context.now.monotonic, demand_expiry);
+  collector_.send_requests(context.now.monotonic, demand_expiry, context.find_holdover_offset);
   if (context.now.monotonic < send_time_) return;
   send_time_ = context.now.monotonic + kSendInterval;
   RelationItem item = make_item(RelationKind::kAnchorTable, context);
@@ -119,7 +119,7 @@ bool NeighborService::update_neighbors(const NeighborContext& context, Published
   if (!updates_all && std::ranges::none_of(neighbors_, &Neighbor::has_new_item)) return false;
   const std::vector<Anchor> anchors = list_radio_anchors(context, clock);
   if (is_send_due) {
-    collector_.send_requests(now, now + kMaxAnchorDemand);
+    collector_.send_requests(now, now + kMaxAnchorDemand, context.find_holdover_offset);
     send_commitments(context, clock, anchors);
     update_standby_need(context);
   }

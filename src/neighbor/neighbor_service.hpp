@@ -18,6 +18,7 @@ struct NeighborContext {
   std::uint32_t oscillator_epoch = 0;
   Premises premises;
   ClockIdentity active_parent = 0;
+  HoldoverOffsetFinder find_holdover_offset;
 };
 
 using EncodedAnchorTable = std::shared_ptr<const std::vector<std::uint8_t>>;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/frame.hpp"
+#include "core/holdover_offset.hpp"
 #include "core/oscillator_jump.hpp"
 #include "core/working_set.hpp"
 #include "node/checkpoint_record.hpp"
@@ -91,6 +92,8 @@ class Node {
   void record_client_need(MonotonicTime time);
   /// The same for `AnchorResponder::get_demand_expiry`.
   void record_anchor_demand(MonotonicTime expiry);
+  /// Takes the median holdover offset of another thread's clients.
+  void add_holdover_offset(MonotonicTime now, const HoldoverOffset& offset);
   /// Accepts the time of the most preferred suspect that answers. Returns false if there is none.
   bool adopt_suspect(Instant now);
   /// Discards the knowledge of time and starts a new, free-running page epoch.

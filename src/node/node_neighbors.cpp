@@ -14,7 +14,9 @@ void Node::Implementation::configure_neighbors() {
 void Node::Implementation::update_neighbors(Instant now) {
   if (!parents_) return;
   const auto make_context = [&] {
-    return NeighborContext{now, oscillator_epoch_, edits_.get_premises(), state_.target.parent};
+    return NeighborContext{
+        now, oscillator_epoch_, edits_.get_premises(), state_.target.parent,
+        [this](const Candidate& parent) { return parents_.value().find_holdover_offset(parent); }};
   };
   if (!server_) {
     if (neighbors_->update_neighbors(make_context(), clock_))
@@ -23,6 +25,7 @@ void Node::Implementation::update_neighbors(Instant now) {
     return;
   }
   const MonotonicTime demand_expiry = server_->get_anchors().get_demand_expiry();
+  parents_->set_client_offset(server_->get_anchors().get_offsets().find_median(now.monotonic));
   if (now.monotonic < demand_expiry) {
     if (!neighbors_)
       neighbors_ = std::make_unique<NeighborService>(parents_->get_candidates(), port_);
@@ -35,6 +38,11 @@ void Node::Implementation::update_neighbors(Instant now) {
 
 void Node::record_anchor_demand(MonotonicTime expiry) {
   if (implementation_->server_) implementation_->server_->get_anchors().record_demand(expiry);
+}
+
+void Node::add_holdover_offset(MonotonicTime now, const HoldoverOffset& offset) {
+  if (implementation_->server_)
+    implementation_->server_->get_anchors().get_offsets().add_offset(now, offset);
 }
 
 }  // namespace synctree

@@ -19,6 +19,7 @@
 #include "selection/parent_selector.hpp"
 #include "source/local_reference.hpp"
 #include "source/request_scheduler.hpp"
+#include "source/root_alignment.hpp"
 #include "source/source.hpp"
 #include "source/time_state.hpp"
 
@@ -74,6 +75,14 @@ class ParentFollower {
   void add_objections(MonotonicTime now, const ClientObjections& objections);
   void record_client_need(MonotonicTime time) { scheduler_.record_client_need(time); }
   void set_needs_standbys(bool needs_standbys) { scheduler_.set_needs_standbys(needs_standbys); }
+  /// These two are as in `RootAlignment`.
+  void set_client_offset(const std::optional<HoldoverOffset>& offset) {
+    alignment_.set_client_offset(offset);
+  }
+  [[nodiscard]] std::optional<HoldoverOffset> find_holdover_offset(const Candidate& parent) const {
+    return alignment_.find_offset(sources_, follows_reference_ ? nullptr : selector_.get_active(),
+                                  parent);
+  }
   /// `record` is the newest committed record of the clock page.
   [[nodiscard]] TimeState decide_state(Instant now, const ClockRecord& record, bool has_locked);
   /// Returns whether a source has missed a reply or reported a fault since `decide_state`.
@@ -151,6 +160,7 @@ class ParentFollower {
   bool follows_reference_ = false;
   SourceCombiner combiner_;
   Steering steering_;
+  RootAlignment alignment_;
   DriftArbiter drift_arbiter_;
   PortFinder find_ethernet_port_;
 };

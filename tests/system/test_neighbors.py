@@ -197,6 +197,21 @@ def test_simulated_bound_needs_no_grandmaster(tmp_path):
     assert report["max_relative_bound_ns"] < 650
 
 
+@pytest.mark.parametrize("seed", [2, 3, 5])
+def test_roots_without_a_path_to_each_other_align_through_a_common_client(seed, tmp_path):
+    report = simulate_scenario("neighbors/separate-roots.toml", tmp_path, "--seed", seed)
+    assert report["broken_limits"] == []
+    assert report["max_relative_error_ns"] < 500
+    assert report["max_relative_bound_ns"] < 1000
+
+
+def test_silent_fault_of_a_common_standby_breaks_only_the_relative_bound(tmp_path):
+    name = "controls/standby-step-cuts-relative-bound.toml"
+    violations = simulate_scenario(name, tmp_path, expected_status=1)["violations"]
+    assert 0 < violations.pop("relative_bound") <= 200
+    assert not any(violations.values())
+
+
 def test_false_asymmetry_is_a_violation_of_the_relative_bound(tmp_path):
     events = [make_event(20, "shift_delay", "radio-0", down_ns=2000, up_ns=-2000, ramp_s=2000)]
     path = write_scenario(tmp_path, neighbor_pairs=28, event=events)

@@ -172,6 +172,19 @@ TEST(Codec, CarriesAnObjectionInSignalingAndRoundsItOutward) {
   EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 0006 025354 010010")));
 }
 
+TEST(Codec, AnchorRequestCarriesAFiniteHoldoverOffset) {
+  Message message = make_messages().at("grant");
+  message.anchor_demand_s = 9;
+  message.holdover_offset = HoldoverOffset{ReferenceTime{258ns}, -256};
+  const std::string prefix = "8000 0014 025354 010014 0009 0000000000000102";
+  EXPECT_EQ(encode_bytes(message), encode_sample("grant", prefix + "C3800000"));
+  Message decoded;
+  ASSERT_TRUE(decode_message(encode_bytes(message), decoded));
+  EXPECT_EQ(decoded.holdover_offset, message.holdover_offset);
+  for (const std::string offset : {"7F800000", "7FC00000"})
+    EXPECT_FALSE(is_decodable(encode_sample("grant", prefix + offset))) << offset;
+}
+
 TEST(Codec, LimitsTheNegotiationCount) {
   std::string tlvs;
   for (auto count = kGrantedTypes.size(); count < kMaxNegotiationCount; ++count)

@@ -7,6 +7,7 @@
 
 #include "core/rate_limiter.hpp"
 #include "ptp/responder/grantee.hpp"
+#include "ptp/responder/holdover_offset_table.hpp"
 #include "ptp/responder/service_snapshot.hpp"
 #include "ptp/wire/message_port.hpp"
 
@@ -26,6 +27,8 @@ class AnchorResponder {
     limiters_.resize(std::max<std::size_t>(limiters_.size(), grantee->slot_index + 1));
     if (!limiters_[grantee->slot_index].try_acquire(now, 500ms, 2)) return;
     record_demand(now + std::min<Duration>(request.anchor_demand_s * 1s, kMaxAnchorDemand));
+    if (request.holdover_offset && (!port_.has_keys() || request.key_id != 0))
+      offsets_.add_offset(now, *request.holdover_offset);
     if (!snapshot.serving || !snapshot.anchor_table) return;
     Message response{.type = MessageType::kSignaling, .target_port = request.source_port};
     response.relation = *snapshot.anchor_table;
@@ -39,10 +42,12 @@ class AnchorResponder {
   [[nodiscard]] MonotonicTime get_demand_expiry() const {
     return demand_expiry_.load(std::memory_order_relaxed);
   }
+  [[nodiscard]] HoldoverOffsetTable& get_offsets() { return offsets_; }
 
  private:
   MessagePort& port_;
   std::vector<RateLimiter> limiters_;  ///< By slot index.
+  HoldoverOffsetTable offsets_;
   std::atomic<MonotonicTime> demand_expiry_{MonotonicTime::min()};
 };
 
