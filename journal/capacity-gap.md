@@ -53,7 +53,7 @@ so the daemon is within 1.2 times the limit.
 | What the prototype has | Worth |
 |---|---|
 | Almost no code of its own, and a simpler filter | 13% of the cost |
-| No renewals through UDP, which apply the firewall within 2 s. Measured with a period of 185 s | 3% of the cost |
+| No renewals through UDP, which apply the firewall within 2 s. Measured with a period of 185 s | 3 to 4% of the cost |
 | A search that repeated each failed trial once | Not measured. One slow period decides a search of this benchmark |
 | No CPU limit | Little: in this topology the core is full before the limit applies, see below |
 
@@ -75,6 +75,8 @@ Each figure is the change of the cost of an exchange, as a mean of 3 to 12 windo
 | Prefetch the request ring ahead of the filter | +0.5% | | |
 | Batches of 16; of 64 | Not measured; +3% | +2%; not measured | |
 | Huge pages for the heap | 0% | | |
+| Link-time optimization of the files on the path | -0.7% | | |
+| No dither, with a poll interval of 6 ms | -1.4% | | A backlog has no dither anyway |
 
 The rejected variants are `io-uring-timestamps.patch` and `transmit-ring-options.patch` in `bench/alternatives/`. Wrong guesses: that a stall of ours caused the failures, and that cache misses which
 take 6% on the saturated Xeon would matter on an idle host.
