@@ -19,7 +19,8 @@ set(report_page ${PROJECT_SOURCE_DIR}/lab/report/page)
 
 add_fleet_files(FILES lib/synctree/synctree_fleet ${modules})
 add_fleet_files(FILES lib/synctree/synctree_events ${event_modules})
-add_fleet_files(FILES share/synctree/fleet
+file(CONFIGURE OUTPUT version CONTENT "${PROJECT_VERSION}\n")
+add_fleet_files(FILES share/synctree/fleet ${CMAKE_CURRENT_BINARY_DIR}/version
   fleet-alerts.yml ${PROJECT_SOURCE_DIR}/packaging/prometheus/synctree-alerts.yml)
 add_fleet_files(FILES share/synctree/fleet/page
   ${page_files} ${report_page}/report.css ${report_page}/elements.js ${report_page}/chart.js)

@@ -68,6 +68,7 @@ Sorting the radios by their first parent keeps most tables out of most processes
 | Total | 9.2 | 6.5 |
 
 Pickling the two dataclasses as constructor calls saves about a quarter of the load by itself. I had guessed a half.
+At full size on 8 idle cores, `commission` then took 34.6, 36.1 and 41.5 s, with a second benchmark on the same disk and the other cores. The earlier 38.4 and 43.3 s were on another host, so that gain is not established.
 I rejected a fetch in each process: with random second parents, every server would send its table eight times.
 
 ## Settings for single nodes

@@ -34,6 +34,9 @@ The cost: a fix of either library needs a rebuild, although both parse only the 
 | Check | Result |
 |---|---|
 | `./run package`, `./run arm64`, `./run demo` and `./run fleet` in fresh clones | Pass. The arm64 daemon prints its version under emulation, and was not run further |
+| `test_packages.py` with `SYNCTREE_PREVIOUS_PACKAGES` of 0.7.0: a virtual machine with systemd, 0.7.0's state file, the unit's capabilities, the fast path and the purge | Passes |
+| The 160 reproductions, unchanged | 152 pass. 4 fail on 0.7.0 too, 3 need the `.utc` or the checkpoint file, and 1 counts link-only replies as service |
+| `./run bench fleet operate --released-programs`, 200 daemons | No loss of lock, and no false exit status |
 | `tests/upgrade/run`, both orders | No radio lost its lock during another node's upgrade. Its own took at most 0.86 s |
 | 12 daemons planned by 0.7.0's tool and installed by hand; then `plan`, the upgrade, `apply`, `derived_keys = false`, and a rollback of each daemon | No radio lost its lock to a server's upgrade or to `apply`. An edit by hand that needed a restart made `apply` exit with 1 and name the key |
 

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import waitress.server
 
+from synctree_fleet.installation import add_version_option
+
 from .api import MAX_REQUEST_SIZE, MAX_SUBSCRIPTION_COUNT, create_application
 from .clock_state import ClockState
 from .subscriptions import SubscriptionStore
@@ -25,6 +27,7 @@ def create_parser() -> argparse.ArgumentParser:
         description="Publishes this node's state through O-RAN's O-Cloud notification API.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
+    add_version_option(parser)
     parser.add_argument("state_file", type=Path, help="keeps the subscriptions across restarts")
     parser.add_argument("--page", default="/run/synctree/clock", help="the clock page")
     parser.add_argument("--listen", default="127.0.0.1:9043", help="ADDRESS:PORT")

@@ -14,6 +14,7 @@ from .commission import commission_fleet, report_pending_nodes
 from .commissioning_state import load_state, load_state_options
 from .files import InputError
 from .incidents import IncidentFinder
+from .installation import add_version_option
 from .network_view import NetworkView
 from .plan import Plan, create_plan, load_plan
 from .plan_history import record_plan_change
@@ -170,6 +171,7 @@ def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         "synctree-fleet", description="Plans, configures and monitors a synctree network."
     )
+    add_version_option(parser)
     subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
 
     def add_command(

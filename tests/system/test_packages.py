@@ -107,6 +107,13 @@ def test_man_pages_render(root):
         assert "|---" not in result.stdout and "troff" not in result.stderr
 
 
+@pytest.mark.parametrize("name", ["synctree-fleet", "synctree-events"])
+def test_python_program_prints_the_package_version(root, package_directory, name):
+    (package,) = package_directory.glob("synctree-fleet_*.deb")
+    version = package.name.split("_")[1]
+    assert run_command(root / "usr/bin" / name, "--version").stdout == f"{name} {version}\n"
+
+
 def test_unpacked_fleet_tool_plans_its_sample(root, tmp_path):
     samples = root / "usr/share/synctree/fleet/samples"
     arguments = ["plan", samples / "inventory.csv", "--classes", samples / "classes.toml"]
