@@ -137,6 +137,7 @@ def plant_holdover_in_rotation(record: Record) -> None:
 
 def plant_silent_ptp4l(record: Record) -> None:
     node, offsets = record.ptp4l_offsets.popitem()
+    select_final_reads(record, record.hosts[node].parents[0], 32)["state"] = LOCKED
     record.ptp4l_offsets[node] = offsets[offsets["time_ns"] < record.end_ns - 31 * SECOND_NS]
 
 

@@ -132,19 +132,40 @@ class FaultInjector:
             self.declare_on_links(host, f"max_correction_error_ppm = {limit_ppm}")
             self.processes.run_control(host, "reload")
 
-    def falsify_declaration(self) -> None:
-        top = next(host for host in self.hosts if host.is_below_edit)
-        self.declare_on_links(top, FALSE_DECLARATION)
+    def list_edited_relays(self) -> list[Host]:
+        return [host for host in self.hosts if host.is_below_edit and host.name.endswith("top")]
 
-    def draw_correction(self, generator: random.Random) -> list[Action]:
-        """Corrects the false declaration while one or both relays lose their page and disk."""
-        relays = [host for host in self.hosts if host.is_below_edit and host.role == "relay"]
-        self.declare_on_links(relays[0], "", f"limits_edit_time_ms = {time.time_ns() // 10**6}\n")
+    def falsify_declarations(self) -> None:
+        for host in self.list_edited_relays():
+            self.declare_on_links(host, FALSE_DECLARATION)
+
+    def draw_faults_below_edits(self, generator: random.Random) -> list[Action]:
+        """Returns faults that make nodes miss the correction, or forget what preceded it."""
+        actions: list[Action] = []
+        for host in self.hosts:
+            if host.is_below_edit and host not in self.list_edited_relays():
+                duration_s, disk = generator.uniform(0.1, 5), generator.choice(DISK_STATES)
+                actions += generator.choice(
+                    [
+                        [partial(self.restart_daemon, host, duration_s, disk, False)],
+                        [partial(self.restart_daemon, host, duration_s, disk, True)],
+                        [partial(self.pause_daemon, host, duration_s)],
+                        [partial(self.cut_links, [host], duration_s, False)],
+                    ]
+                )
+        return actions
+
+    def correct_declarations(self, generator: random.Random) -> list[Action]:
+        """Applies each correction by a reload, or returns a restart that does."""
+        restarts = []
+        for host in self.list_edited_relays():
+            self.declare_on_links(host, "", f"limits_edit_time_ms = {time.time_ns() // 10**6}\n")
+            if generator.random() < 0.25:
+                self.processes.run_control(host, "reload")
+            else:
+                restarts.append(self.draw_restart(generator, host, generator.random() < 0.6))
         self.processes.add_event("correction")
-        return [
-            partial(self.restart_daemon, host, generator.uniform(0.1, 3), "empty", True)
-            for host in relays[: generator.randint(1, 2)]
-        ]
+        return restarts
 
     def draw_restart(self, generator: random.Random, host: Host, loses_page: bool) -> Action:
         duration_s = generator.choice((0.1, 1, 8)) * generator.uniform(0.5, 2)

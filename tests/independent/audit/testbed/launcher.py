@@ -89,7 +89,9 @@ class Launcher:
     def inject_faults(self, duration_s: float) -> None:
         generator = random.Random(self.seed)
         self.injector.save_disks()
-        self.start_actions([self.offer_load, *self.injector.draw_correction(generator)])
+        self.start_actions([self.offer_load, *self.injector.draw_faults_below_edits(generator)])
+        time.sleep(generator.uniform(0, 1))
+        self.start_actions(self.injector.correct_declarations(generator))
         time.sleep(CORRECTION_DURATION_S)
         if self.uses_apply:
             self.start_actions([self.apply_changes])
@@ -106,7 +108,7 @@ class Launcher:
     def run_schedule(self, fault_duration_s: float) -> None:
         for host in self.injector.hosts:
             self.fleet.install_files(host)
-        self.injector.falsify_declaration()
+        self.injector.falsify_declarations()
         capture, recorder = self.processes.start_capture(), self.processes.start_page_recorder()
         for host in self.fleet.hosts:
             if host.is_daemon:

@@ -8,11 +8,10 @@ from ..interface_checks import find_invalid_readings
 from ..model import FREE_RUNNING, HOLDOVER, LOCKED, MAX_SLEW, NO_NODE, READ_FAILED, SECOND_NS
 from ..model import UNBOUNDED
 from ..network_checks import Replay
-from .record import Record, Results
+from .record import RESULT_UNAVAILABLE, Record, Results
 from .topology import PHASE_BUDGET_NS, Host
 
 ROUNDING_NS = 2
-RESULT_UNAVAILABLE = 7
 COMMON_RELAY_FLAG = 0x40
 # A report is built before the request leaves, and can wait in the server's socket.
 REPORT_DELAY_NS = SECOND_NS // 2
@@ -119,7 +118,7 @@ def check_graph(record: Record, results: Results) -> None:
     results.count_cases("relock", int(results.metrics.get("relock_count", 0)))
     results.count_cases("availability", sum(fault.kind == "power_off" for fault in results.faults))
     for host in record.daemons:
-        is_locked = record.readings[host.index]["state"][-1] == LOCKED
+        is_locked = not record.find_unlocked_reads(host.index)[-1]
         results.add_case("recovery", host.index, record.end_ns, is_locked, "no lock at the end")
 
 

@@ -19,6 +19,7 @@ from .topology import Host
 
 # A client gives up a parent after four missed replies, which take this long on a relay.
 MAX_READ_GAP_NS = SECOND_NS // 8
+RESULT_UNAVAILABLE = 7
 
 
 @dataclass
@@ -59,18 +60,34 @@ class Record:
         """Returns the index of the first selected read after `after_ns`, or the read count."""
         return int(np.append(is_selected & (self.get_times_ns(node) > after_ns), True).argmax())
 
+    def find_unlocked_reads(self, node: int) -> np.ndarray:
+        """A read that fails because the daemon is preempted in an update shows no state."""
+        readings = self.readings[node]
+        return (readings["state"] != LOCKED) & (readings["result"] != RESULT_UNAVAILABLE)
+
+    def find_lock(self, node: int, after_ns: int) -> int:
+        """Returns the time of the read before the first locked one after `after_ns`."""
+        is_locked = self.readings[node]["state"] == LOCKED
+        index = self.find_read(node, after_ns, is_locked)
+        return int(self.get_times_ns(node)[index - 1]) if index < len(is_locked) else NEVER
+
     def find_own_lock(self, node: int, stop_ns: int) -> int:
-        """Returns the time of the last read before a lock that began after `stop_ns`."""
-        times_ns, is_locked = self.get_times_ns(node), self.readings[node]["state"] == LOCKED
-        unlocked_ns = times_ns[~is_locked & (times_ns > stop_ns)].min(initial=NEVER)
-        index = self.find_read(node, min(unlocked_ns, stop_ns + TRACEABILITY_TIMEOUT_NS), is_locked)
-        return int(times_ns[index - 1]) if index < len(is_locked) else NEVER
+        """Skips the lock that a process that ended at `stop_ns` left on its page."""
+        times_ns = self.get_times_ns(node)
+        unlocked_ns = times_ns[self.find_unlocked_reads(node) & (times_ns > stop_ns)].min(
+            initial=NEVER
+        )
+        return self.find_lock(node, min(unlocked_ns, stop_ns + TRACEABILITY_TIMEOUT_NS))
 
     def find_corrected_time(self, node: int) -> int:
-        """Returns the time from which no false declaration may affect the bound of `node`."""
+        """Returns the time from which no false declaration may affect the bound of `node`.
+
+        A lock on a lease from after the correction shows that the node has heard of it.
+        """
         if not self.hosts[node].is_below_edit:
             return 0
-        return self.find_own_lock(node, self.manifest.list_events("correction")[0].time_ns)
+        correction_ns = self.manifest.list_events("correction")[0].time_ns
+        return self.find_lock(node, correction_ns + TRACEABILITY_TIMEOUT_NS)
 
     def follows_stall(self, time_ns: int) -> bool:
         """Says whether the machine denied the recorder CPU time shortly before `time_ns`."""

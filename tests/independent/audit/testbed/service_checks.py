@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from ..model import LOCKED, SECOND_NS
+from ..model import SECOND_NS
 from ..network_checks import RELOCK_TIMEOUT_NS
 from .record import Record, Results
 from .topology import PHASE_BUDGET_NS
@@ -23,9 +23,7 @@ def check_ptp4l_clients(record: Record, results: Results) -> None:
         for index in np.flatnonzero(np.diff(times_ns) > RELOCK_TIMEOUT_NS):
             start_ns, end_ns = times_ns[index : index + 2].tolist()
             for parent in host.parents:
-                unlocked_ns = record.get_times_ns(parent)[
-                    record.readings[parent]["state"] != LOCKED
-                ]
+                unlocked_ns = record.get_times_ns(parent)[record.find_unlocked_reads(parent)]
                 ends_ns = [start_ns, *unlocked_ns.clip(start_ns, end_ns), end_ns]
                 holds = np.diff(ends_ns).max() <= RELOCK_TIMEOUT_NS
                 detail = f"{host.name} measured nothing for {(end_ns - start_ns) / SECOND_NS} s"
@@ -64,5 +62,5 @@ def check_events(record: Record, results: Results) -> None:
         for host in record.daemons:
             times_ns = record.get_times_ns(host.index)
             is_during = (start.time_ns < times_ns) & (times_ns < end.time_ns + 2 * SECOND_NS)
-            states = record.readings[host.index]["state"][is_during]
-            results.add_cases("apply", host.index, times_ns[is_during], states != LOCKED)
+            is_unlocked = record.find_unlocked_reads(host.index)[is_during]
+            results.add_cases("apply", host.index, times_ns[is_during], is_unlocked)

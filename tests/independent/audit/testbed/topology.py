@@ -9,6 +9,7 @@ from .oscillator import Oscillator, generate_oscillator
 DEPTH = 8
 RADIO_COUNT = 24
 PTP4L_COUNT = 4
+EDIT_BRANCH_COUNT = 3
 PHASE_BUDGET_NS = 100_000
 SWITCH_ADDRESS = "10.8.0.254"
 LOAD_ADDRESS = "10.8.0.253"
@@ -78,11 +79,12 @@ def generate_hosts(generator: random.Random, is_mixed: bool) -> list[Host]:
         first.neighbors.append(second.index)
         second.neighbors.append(first.index)
 
-    # The first of these starts with a false declaration, which is corrected during the run.
-    top = add_host("edit-top", "relay", levels[0])
-    middle = add_host("edit-middle", "relay", [top])
-    for number in range(2):
-        add_host(f"edit-radio-{number}", "radio", [middle], number == 1)
+    # The top of each branch starts with a false declaration, which is corrected during the run.
+    for branch in range(EDIT_BRANCH_COUNT):
+        top = add_host(f"edit-{branch}-top", "relay", levels[0])
+        middle = add_host(f"edit-{branch}-middle", "relay", [top])
+        for number in range(2):
+            add_host(f"edit-{branch}-radio-{number}", "radio", [middle], number == 1)
 
     new_relays = [index for index in relays if not hosts[index].starts_old]
     vendor = add_host("ptp4l-grandmaster", "ptp4l_grandmaster", [])

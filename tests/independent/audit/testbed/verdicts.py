@@ -3,6 +3,8 @@
 import sys
 from collections import Counter
 from multiprocessing import get_context
+from multiprocessing.connection import wait
+from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import Any, Callable
 
@@ -13,6 +15,7 @@ from .record import Record, Results, create_results, load_record
 
 Check = Callable[[Record, Results], None]
 EXAMPLE_COUNT = 5
+CONTROL_PROCESS_COUNT = 3
 # A machine that starves the daemons breaks these, so such a failure gives no verdict.
 TIMED_PROMISES = ("availability", "relock", "recovery", "ptp4l_service", "rate_return", "apply")
 CHECKS: dict[Check, str] = {
@@ -41,14 +44,24 @@ def run_control(record: Record, check: Check, promise: str) -> None:
     sys.exit(0 if any(violation.promise == promise for violation in results.violations) else 1)
 
 
-def is_control_caught(record: Record, check: Check, promise: str) -> bool:
-    process = get_context("fork").Process(target=run_control, args=(record, check, promise))
-    process.start()
-    process.join()
-    return process.exitcode == 0
+def find_caught_controls(record: Record, checks: dict[str, Check]) -> set[str]:
+    processes: dict[str, BaseProcess] = {}
+    for promise, check in checks.items():
+        running = [process for process in processes.values() if process.is_alive()]
+        if len(running) >= CONTROL_PROCESS_COUNT:
+            wait([process.sentinel for process in running])
+        processes[promise] = get_context("fork").Process(
+            target=run_control, args=(record, check, promise)
+        )
+        processes[promise].start()
+    for process in processes.values():
+        process.join()
+    return {promise for promise, process in processes.items() if process.exitcode == 0}
 
 
-def judge_promise(record: Record, results: Results, check: Check, promise: str) -> dict[str, Any]:
+def judge_promise(
+    record: Record, results: Results, promise: str, is_caught: bool
+) -> dict[str, Any]:
     violations = sorted(v for v in results.violations if v.promise == promise)
     case_count = results.case_counts.get(promise, 0)
     if violations:
@@ -57,7 +70,7 @@ def judge_promise(record: Record, results: Results, check: Check, promise: str) 
     elif case_count == 0:
         verdict = "not covered"
     else:
-        verdict = "held" if is_control_caught(record, check, promise) else "CONTROL MISSED"
+        verdict = "held" if is_caught else "CONTROL MISSED"
     start_ns = record.get_times_ns(0)[0]
     examples = [
         f"{record.hosts[node].name} at {(time_ns - start_ns) / SECOND_NS:.3f} s: {detail}"
@@ -87,12 +100,12 @@ def check_record(directory: Path) -> dict[str, Any]:
         first_old_daemon_count=sum(host.starts_old for host in record.daemons),
         last_old_daemon_count=sum(last_starts.values()),
     )
+    checks = {promise: check for check, promises in CHECKS.items() for promise in promises.split()}
+    caught = find_caught_controls(
+        record, {p: checks[p] for p in checks if results.case_counts.get(p)}
+    )
     return {
-        "promises": {
-            promise: judge_promise(record, results, check, promise)
-            for check, promises in CHECKS.items()
-            for promise in promises.split()
-        },
+        "promises": {p: judge_promise(record, results, p, p in caught) for p in checks},
         "events": dict(sorted(Counter(kinds).items())),
         "metrics": dict(sorted(results.metrics.items())),
     }
