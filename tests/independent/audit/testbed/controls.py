@@ -117,9 +117,7 @@ def plant_false_class(record: Record) -> None:
 
 def plant_short_request(record: Record) -> None:
     messages = record.messages
-    messages["size"][
-        find_last((messages["type"] == DELAY_REQ) & (messages["sender"] == RELAY))
-    ] = 44
+    messages["size"][find_last((messages["type"] == DELAY_REQ) & (messages["receiver"] == 0))] = 44
 
 
 def plant_low_limits(record: Record) -> None:

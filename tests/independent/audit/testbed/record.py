@@ -9,7 +9,6 @@ import numpy as np
 
 from ..model import FREE_RUNNING, LOCKED, NEVER, READ_FAILED, SECOND_NS
 from ..model import Fault, History, Node, Violation
-from ..network_checks import RELOCK_TIMEOUT_NS
 from ..network_state import TRACEABILITY_TIMEOUT_NS
 from ..records import load_records
 from .capture import iterate_packets, load_messages
@@ -89,11 +88,11 @@ class Record:
         correction_ns = self.manifest.list_events("correction")[0].time_ns
         return self.find_lock(node, correction_ns + TRACEABILITY_TIMEOUT_NS)
 
-    def follows_stall(self, time_ns: int) -> bool:
-        """Says whether the machine denied the recorder CPU time shortly before `time_ns`."""
+    def follows_stall(self, time_ns: int, window_ns: int) -> bool:
+        """Says whether the recorder was denied CPU time in the `window_ns` before `time_ns`."""
         times_ns = self.get_times_ns(0)
-        stalls_ns = times_ns[np.diff(times_ns, append=0) > MAX_READ_GAP_NS]
-        return bool(((time_ns - RELOCK_TIMEOUT_NS < stalls_ns) & (stalls_ns < time_ns)).any())
+        is_near = (times_ns[1:] > time_ns - window_ns) & (times_ns[:-1] < time_ns)
+        return bool((np.diff(times_ns)[is_near] > MAX_READ_GAP_NS).any())
 
     def list_boot_indices(self, node: int) -> list[int]:
         """Returns the index of the first read after each power cycle."""

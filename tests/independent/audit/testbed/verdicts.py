@@ -9,6 +9,8 @@ from pathlib import Path
 from typing import Any, Callable
 
 from ..model import SECOND_NS
+from ..network_checks import RELOCK_TIMEOUT_NS
+from ..network_state import TRACEABILITY_TIMEOUT_NS
 from . import page_checks, service_checks, wire_checks
 from .controls import CONTROLS
 from .record import Record, Results, create_results, load_record
@@ -16,8 +18,12 @@ from .record import Record, Results, create_results, load_record
 Check = Callable[[Record, Results], None]
 EXAMPLE_COUNT = 5
 CONTROL_PROCESS_COUNT = 3
-# A machine that starves the daemons breaks these, so such a failure gives no verdict.
-TIMED_PROMISES = ("availability", "relock", "recovery", "ptp4l_service", "rate_return", "apply")
+# A machine that starves the daemons breaks a timeout, and one that starves the recorder hides a
+# chain. So a failure within this time after a stall gives no verdict.
+STALL_WINDOWS_NS = {"traceability": TRACEABILITY_TIMEOUT_NS} | dict.fromkeys(
+    ("availability", "relock", "recovery", "ptp4l_service", "rate_return", "apply"),
+    RELOCK_TIMEOUT_NS,
+)
 CHECKS: dict[Check, str] = {
     page_checks.check_clocks: "monotonic slew bound frequency accuracy reading premises",
     page_checks.check_graph: "loop traceability availability relock recovery",
@@ -65,8 +71,10 @@ def judge_promise(
     violations = sorted(v for v in results.violations if v.promise == promise)
     case_count = results.case_counts.get(promise, 0)
     if violations:
-        are_late = [record.follows_stall(violation.time_ns) for violation in violations]
-        verdict = "void" if promise in TIMED_PROMISES and all(are_late) else "VIOLATED"
+        is_void = promise in STALL_WINDOWS_NS and all(
+            record.follows_stall(v.time_ns, STALL_WINDOWS_NS[promise]) for v in violations
+        )
+        verdict = "void" if is_void else "VIOLATED"
     elif case_count == 0:
         verdict = "not covered"
     else:
