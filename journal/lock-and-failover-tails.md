@@ -46,6 +46,16 @@ The same three runs on daaefed6 (`run`, 42 s each) passed, and no relay shed a r
 
 Rejected: taking a new parent's grandmaster without that proof, which saves a third trip. It holds only by the checker's allowance for a chain that has just broken.
 
+Rejected too: a relay doubles its requests while its parent's lease has not grown for 187 ms (`bench/alternatives/stalled-lease-requests.patch`). The guess was that the two trips dominate.
+Without late relays the identity reaches depth 9 after 0.4 to 0.56 s with or without it, because the stall is noticed no sooner than the identity arrives. So it shortens only the second trip.
+
+| Mean loss of lock at the crash, s | Without | With |
+|---|---|---|
+| `failover-with-late-relays`, 12 seeds | 0.17 | 0.15 |
+| Each of the eight relays pauses at random for 20 to 110 ms, about three times a second; 16 seeds | 0.67 | 0.62 |
+
+By reading, most of the rest is [the sum of the relays' pauses](bugs/short-pauses-add-up.md), which the old lease loses and `traceability` needs.
+
 ## The first lock's wait
 
 | Wait | Change | Gain |

@@ -98,7 +98,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [Late grants kept a third party's Announce at 1 Hz](late-grants-keep-slow-announce.md)
 - [A lock can take over 30 s (open)](late-locks.md)
 - [A late miss of the checkpoint cost a second horizon](late-miss-repeats-horizon.md)
-- [Replies that are 0.6 s late count as lost](late-replies-count-as-lost.md)
+- [Replies that were 0.6 s late counted as lost (partly fixed)](late-replies-count-as-lost.md)
 - [Late RMC sentences stepped the PHC of a grandmaster](late-rmc-steps-phc.md)
 - [A leap second put nodes on the system clock 1 s off](leap-second-with-fixed-options.md)
 - [Clients stayed locked for 4.25 s after a relay's last pulse](lease-outlasts-local-reference.md)

@@ -54,6 +54,30 @@ TEST(ExchangeMatcherTest, TransmitTimestampMayFollowTheReply) {
               match_sample(Direction::kUpstream, 50ns, 970ns, 30ns));
 }
 
+TEST(ExchangeMatcherTest, KeepsUnansweredRequestsForOneLease) {
+  ExchangeMatcher matcher;
+  constexpr std::uint16_t kFirstId = 65530;  // The sequenceId wraps.
+  std::uint16_t sequence_id = kFirstId;
+  Duration elapsed{};
+  for (; elapsed < kLeaseDuration; elapsed += 50ms)
+    matcher.add_request(kNow + elapsed, sequence_id++);
+  EXPECT_EQ(matcher.find_unanswered_request(kFirstId), kNow);
+  for (; elapsed < 3 * kLeaseDuration; elapsed += 50ms)
+    matcher.add_request(kNow + elapsed, sequence_id++);
+  EXPECT_EQ(matcher.find_unanswered_request(kFirstId), std::nullopt);
+}
+
+TEST(ExchangeMatcherTest, KeepsOnlyTheNewestRequestsAfterAPromptReply) {
+  ExchangeMatcher matcher;
+  for (std::uint16_t sequence_id = 0; sequence_id < 20; ++sequence_id)
+    matcher.add_request(kNow + sequence_id * 50ms, sequence_id);
+  std::ignore = matcher.add_reply({.type = MessageType::kDelayResp, .sequence_id = 19}, {});
+  matcher.add_request(kNow + 1s, 20);
+  EXPECT_EQ(matcher.find_unanswered_request(12), std::nullopt);
+  EXPECT_EQ(matcher.find_unanswered_request(13), kNow + 650ms);
+  EXPECT_EQ(matcher.add_transmit_time(19, OscillatorTime{}).size(), 1);
+}
+
 TEST(ExchangeMatcherTest, OppositeCorrectionsDoNotCancelInTheResidenceTime) {
   ExchangeMatcher matcher;
   Message sync = make_message(MessageType::kSync, 0ns, -30ns);

@@ -2,7 +2,7 @@
 
 import pytest
 
-from lab_commands import simulate_scenario
+from lab_commands import SCENARIO_DIRECTORY, simulate_scenario
 
 RELOCK_TIMEOUT_S = 30
 
@@ -49,7 +49,18 @@ def test_radios_keep_their_lock_at_a_failover_below_late_relays(tmp_path):
 
 def test_radio_keeps_its_lock_while_replies_are_late_within_the_lease(tmp_path):
     report = simulate_scenario("late-locks/late-replies.toml", tmp_path)
-    assert report["final_unlocked_count"] == 0
     assert report["transmit_ratio"] == 1
-    if report["locked_ratio"] < 1:
-        pytest.xfail("a radio matches replies to only its last eight requests")
+    assert report["locked_ratio"] == 1
+
+
+@pytest.mark.parametrize("delay_s, max_outage_s", [(0.6, 0.3), (1.0, 3)])
+def test_radios_keep_their_lock_while_both_parents_are_late(delay_s, max_outage_s, tmp_path):
+    text = (SCENARIO_DIRECTORY / "late-locks/two-late-parents.toml").read_text()
+    path = tmp_path / "scenario.toml"
+    path.write_text(text.replace("..", str(SCENARIO_DIRECTORY)).replace("0.6e9", f"{delay_s}e9"))
+    report = simulate_scenario(path, tmp_path / "output")
+    assert report["transmit_ratio"] == 1
+    outage_s = max(event["outages"]["max_s"] for event in report["events"])
+    assert outage_s <= max_outage_s
+    if outage_s > 0.3:
+        pytest.xfail("each change between two late parents waits a round trip for a new lease")

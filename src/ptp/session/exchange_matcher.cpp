@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace synctree {
 namespace {
@@ -40,10 +41,28 @@ void ExchangeMatcher::PendingSample::add_remote_time(RemoteTime time, Duration c
 
 void ExchangeMatcher::reserve_requests(std::size_t request_count) {
   // A power of two keeps the indices consecutive when sequenceId wraps.
-  if (request_count > requests_.size()) requests_.assign(std::bit_ceil(request_count), {});
+  reserved_count_ = std::max(reserved_count_, std::bit_ceil(request_count));
+  if (reserved_count_ > requests_.size()) resize_requests(reserved_count_);
+}
+
+void ExchangeMatcher::resize_requests(std::size_t request_count) {
+  for (const Request& request : std::exchange(requests_, std::vector<Request>(request_count))) {
+    if (!request.sequence_id) continue;
+    Request& entry = requests_[to_index(*request.sequence_id)];
+    if (!entry.sequence_id || entry.send_time < request.send_time) entry = request;
+  }
 }
 
 void ExchangeMatcher::add_request(MonotonicTime now, std::uint16_t sequence_id) {
+  const Request& oldest = requests_[to_index(sequence_id)];
+  // The next reply can still complete the newest answered request.
+  if (oldest.sequence_id && oldest.send_time >= answered_send_time_ &&
+      now < oldest.send_time + kLeaseDuration) {
+    resize_requests(2 * requests_.size());
+  } else if (requests_.size() > reserved_count_ && last_send_time_ == answered_send_time_) {
+    resize_requests(reserved_count_);  // Each exchange prefetches the whole array.
+  }
+  last_send_time_ = now;
   requests_[to_index(sequence_id)] = {.send_time = now, .sequence_id = sequence_id};
 }
 
@@ -72,6 +91,7 @@ SampleList ExchangeMatcher::add_reply(const Message& reply,
   SampleList samples;
   Request* request = find_request(reply.sequence_id);
   if (request == nullptr) return samples;
+  answered_send_time_ = std::max(answered_send_time_, request->send_time);
   const Duration residence_time =
       reply.reply ? reply.reply->request_residence_time : abs(reply.get_correction());
   request->upstream.add_remote_time(get_request_receive_time(reply), residence_time,

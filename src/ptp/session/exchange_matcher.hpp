@@ -20,6 +20,7 @@ class ExchangeMatcher {
  public:
   /// Keeps at least `request_count` recent requests from now on.
   void reserve_requests(std::size_t request_count);
+  /// Keeps more requests while replies are late, for as long as one could still carry a lease.
   void add_request(MonotonicTime now, std::uint16_t sequence_id);
   /// Returns when the request was sent, if it is recent and has no reply yet.
   [[nodiscard]] std::optional<MonotonicTime> find_unanswered_request(
@@ -39,7 +40,7 @@ class ExchangeMatcher {
   /// Discards the parent's unpaired timestamps, because its oscillator may have jumped.
   void discard_remote_times();
   void describe_working_set(WorkingSet& working_set) const {
-    working_set.add_object(requests_);
+    working_set.add_range(this, &syncs_);
     working_set.add_elements(requests_);
   }
 
@@ -75,8 +76,13 @@ class ExchangeMatcher {
     return sequence_id & (requests_.size() - 1);
   }
   [[nodiscard]] Request* find_request(std::uint16_t sequence_id);
+  /// Keeps the newest requests that fit.
+  void resize_requests(std::size_t request_count);
 
-  std::vector<Request> requests_{8};
+  std::size_t reserved_count_ = 8;
+  MonotonicTime last_send_time_;
+  MonotonicTime answered_send_time_ = MonotonicTime::min();  ///< Of the newest answered request.
+  std::vector<Request> requests_{reserved_count_};
   std::array<Sync, 4> syncs_;
 };
 

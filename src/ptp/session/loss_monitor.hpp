@@ -28,9 +28,11 @@ class LossMonitor {
 
   /// Returns whether more requests are unanswered than the link's usual loss explains.
   /// `rate_ratio` is the request rate over the configured one.
-  [[nodiscard]] bool is_silent(double rate_ratio = 1) const {
-    return unanswered_count_ >= kMinSilentRequestCount * rate_ratio &&
-           std::pow(loss_ratio_, unanswered_count_) < kFalseSilenceProbability;
+  /// The replies to the last `in_flight_count` requests are not due yet.
+  [[nodiscard]] bool is_silent(double rate_ratio = 1, double in_flight_count = 0) const {
+    const double overdue_count = unanswered_count_ - in_flight_count;
+    return overdue_count >= kMinSilentRequestCount * rate_ratio &&
+           std::pow(loss_ratio_, overdue_count) < kFalseSilenceProbability;
   }
 
   /// Returns whether the server may have lost the grant, or hold a slower one than the client does.

@@ -123,7 +123,10 @@ class ParentSession {
   [[nodiscard]] MonotonicTime get_replacement_time() const { return replacements_.get_due_time(); }
   [[nodiscard]] int get_unanswered_count() const { return losses_.get_unanswered_count(); }
   [[nodiscard]] bool is_silent() const {
-    return losses_.is_silent(std::max(rate_hz_ / base_rate_hz_, 1.0));
+    // On a late link, a rise of the rate looks like a silence, and each change of parent costs a
+    // round trip of the lease. No server holds a request for longer than `kMaxRoundTrip`.
+    const double delay_s = response_time_ > kMaxRoundTrip ? to_seconds(response_time_) : 0;
+    return losses_.is_silent(std::max(rate_hz_ / base_rate_hz_, 1.0), rate_hz_ * delay_s);
   }
   void describe_working_set(WorkingSet& working_set) const;
 
