@@ -70,7 +70,7 @@ The table counts `bound` violations on one radio, at six ramps from -100 to 50 p
 | **Restore the width that the set has kept for a horizon** | 0 | 2 | 0 | 2 | None in 11 scenarios of changeable routes |
 | That, and no proof beyond a verified calibration | 0 | 0 | Not run | 2 | A link is not calibrated again after a route flap |
 
-The four that remain are [open](bugs/slow-ramp-after-partition.md).
+The four that remained are [fixed](bugs/slow-ramp-after-partition.md).
 
 ### Two more limits
 

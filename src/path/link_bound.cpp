@@ -182,8 +182,22 @@ bool LinkBound::has_unrefuted_drop(OscillatorTime time) const {
 }
 
 double LinkBound::compute_margin_ns(bool is_tracked) const {
-  return make_surveyed_constraint({.direction = kDownstream}, is_tracked).limit_ns +
-         make_surveyed_constraint({.direction = kUpstream}, is_tracked).limit_ns;
+  // A compressed set raises a tracked limit above the calibration, which would hide the
+  // compression.
+  const std::optional<RouteCalibration> route =
+      is_tracked && route_ ? find_route_calibration() : std::nullopt;
+  double margin_ns = 0;
+  for (const Direction direction : kDirections) {
+    const Sample sample{.direction = direction};
+    double limit_ns = make_surveyed_constraint(sample, is_tracked).limit_ns;
+    if (route) {
+      limit_ns =
+          std::clamp(delays_.make_constraint(sample, route->min_delay_ns[direction]).limit_ns,
+                     limit_ns, make_surveyed_constraint(sample, false).limit_ns);
+    }
+    margin_ns += limit_ns;
+  }
+  return margin_ns;
 }
 
 void LinkBound::start_surveyed_set() {
@@ -235,7 +249,10 @@ void LinkBound::handle_jump(JumpKind kind) {
 
 void LinkBound::widen_surveyed_set(double max_jump_ns) {
   if (surveyed_set_) surveyed_set_->cover_jump(exchange_time_, max_jump_ns);
-  if (route_) route_->tracker = {};
+  if (route_) {
+    route_->tracker = {};
+    route_->reroute_detector = {};
+  }
   recent_set_.reset();
   recovery_set_.reset();
 }

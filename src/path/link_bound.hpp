@@ -8,6 +8,7 @@
 #include "path/calibration.hpp"
 #include "path/floor_survey.hpp"
 #include "path/lowered_floor.hpp"
+#include "path/reroute_detector.hpp"
 #include "path/route_tracker.hpp"
 #include "path/slot_wait_detector.hpp"
 #include "path/surveyed_set.hpp"
@@ -133,7 +134,7 @@ class LinkBound {
   /// Returns whether a floor was refuted, and the next survey has not ended.
   [[nodiscard]] bool has_open_refutation() const { return has_open_refutation_; }
   /// Returns the width of one exchange's set, less its round trip. Without `is_tracked`, it omits
-  /// the limits of a changeable route.
+  /// the limits of a changeable route. Those of a verified route count only up to its calibration.
   [[nodiscard]] double compute_margin_ns(bool is_tracked = true) const;
   /// Returns whether each direction recently had a packet near the set's edge. If not, a queue
   /// could hide a phase step.
@@ -164,6 +165,7 @@ class LinkBound {
   /// Exists while the set rests on a route that is not declared stable.
   struct TrackedRoute {
     RouteTracker tracker;
+    RerouteDetector reroute_detector;
     SourceKeys source_keys;                             ///< Of the sets that gave proofs.
     OscillatorTime raise_time = OscillatorTime::min();  ///< When such a set last raised a limit.
   };

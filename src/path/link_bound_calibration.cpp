@@ -164,7 +164,12 @@ bool LinkBound::track_route(std::span<const Sample> samples) {
   newest_samples_.assign(samples.begin(), samples.end());
   if (!route_ || find_stable_route()) return true;
   for (const Sample& sample : samples) route_->tracker.add_sample(sample);
+  const double symmetric_delay_ns =
+      get_floor_ns() / 2 - delays_.get_path().max_asymmetry_change_ns.value();
   return std::ranges::all_of(samples, [&](const Sample& sample) {
+    if (!route_->reroute_detector.add_constraint(
+            delays_.make_constraint(sample, symmetric_delay_ns), get_phase_set()))
+      return false;
     const Interval delay_ns = get_phase_set().compute_slack_ns(delays_.make_constraint(sample, 0));
     return prove_delay(sample, delay_ns.high / delays_.get_duration_scale());
   });

@@ -124,6 +124,30 @@ TEST_F(CalibratedLinkTest, LinkWithoutAWindowCalibratesALongerRouteAfterASilence
   }
 }
 
+TEST_F(CalibratedLinkTest, ReroutesAHorizonApartDoNotBreakTheLink) {
+  calibrate_link();
+  now_ += 200s;
+  for (Duration shortening = 0us; shortening < 20us; shortening += 3us)
+    exchange_packets(kHorizon + 100ms, {58us - shortening, 42us + shortening});
+  EXPECT_EQ(link_.get_break_count(), 0);
+}
+
+TEST_F(CalibratedLinkTest, RateBeyondTheLimitsBreaksTheWideSetOfAChangeableRoute) {
+  for (const int sign : {-1, 1}) {
+    calibrate_link();
+    now_ += 1000s;
+    const double width_ns = exchange_packets(60s, kDelays);
+    ASSERT_GT(width_ns, 20'000);
+    // 200 ppb for 10 s move the phase by a tenth of that width.
+    for (Duration phase{}; std::chrono::abs(phase) < 2us; phase += sign * 20ns, now_ += 100ms) {
+      const RemoteTime time{now_ + phase};
+      link_.add_sample({kUpstream, OscillatorTime{now_}, time + kDelays[kUpstream]});
+      link_.add_sample({kDownstream, OscillatorTime{now_}, time - kDelays[kDownstream]});
+    }
+    EXPECT_GT(link_.get_break_count(), 0) << sign;
+  }
+}
+
 TEST_F(CalibratedLinkTest, DrainingQueueDoesNotHideAReroute) {
   calibrate_link();
   for (Duration queue = 8us; queue >= 0us; queue -= 10ns)
