@@ -37,12 +37,21 @@ The error peaks at the decision, which waits for the margin: a wobble against th
 
 With real daemons (`run`) and a ramp of 0.04 ppb/s, the radio's error peaked at 820 ns, while the grandmaster's reached 2,296 ns.
 
-**TCXO relays (open).** Their ambient drift exceeds the ramp, so the choice is often wrong. The bound covers both sides. Worst error over 1,200 s, seeds 88401 to 88420:
+**TCXO relays.** Their ambient drift exceeds the ramp, so the choice was often wrong. The bound covers both sides. Worst error over 1,200 s, seeds 88401 to 88420:
 
 | Spoofed | Before, six seeds | Within 1,500 ns | 1,500 to 5,000 ns | Follows the spoof to about 6,000 ns |
 |---|---|---|---|---|
 | The preferred grandmaster | 5,983 to 6,052 ns | 3 | 10 | 7 |
 | The standby | 33 to 76 ns | 17 | 2 | 1 |
 
-The rule still lowers the mean error over both rows, so it stays. A margin from the declared drift would switch it off for a TCXO; that is untried.
-The test is `timing-dependent/slow-spoof-of-standby-with-tcxos`. [One false bound](bugs/spoof-seen-by-one-relay.md) predates the rule.
+Moving to a spoofed standby was a regression. A few minutes of rates do not show a temperature cycle, so the margin is now at least twice the declared wander plus 30 s of the declared drift:
+2.5 ppb for carrier's OCXO, and 14 ppb for its TCXO. Worst errors on the same seeds:
+
+| Margin | TCXO, spoofed standby | TCXO, spoofed preferred grandmaster | OCXO, the same |
+|---|---|---|---|
+| 30 s of drift, 10.5 ppb; 2,400 s | One seed 7,514 ns, the others within 123 ns | 4,672 to 21,535 ns, of 26,400 | Not run |
+| That, plus three times the largest distance of the nearer source from the mean; 2,400 s | Within 123 ns | Never leaves it | Has not left it after 1,000 s |
+| **With the wander**; 1,200 s, and 800 s for the OCXO | Within 79 ns | Has not left it: 6,000 ns, as before the rule | 302 to 1,497 ns |
+
+No margin excludes a wrong move: `slow-spoof-mirrored` has the same packets. With the default limits the margin is 800 ppb, so a node keeps its preferred grandmaster.
+The test is `outages/slow-spoof-of-standby-with-tcxos`. [One false bound](bugs/spoof-seen-by-one-relay.md) predated the rule.

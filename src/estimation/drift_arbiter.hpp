@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/limits.hpp"
 #include "core/time.hpp"
 
 namespace synctree {
@@ -24,9 +25,13 @@ class DriftArbiter {
   }
 
   /// Returns whether `rate_ppb` has left the earlier rates much farther than `other_rate_ppb` has,
-  /// and farther than the oscillator used to move.
-  [[nodiscard]] bool has_drifted(double rate_ppb, double other_rate_ppb) const {
-    const double margin_ppb = std::max(kMinMarginPpb, kDeviationCount * deviation_ppb_);
+  /// and farther than the oscillator used to move. A few minutes of rates do not show a slow
+  /// temperature cycle, so the margin also scales with `limits`, those of the oscillator.
+  [[nodiscard]] bool has_drifted(double rate_ppb, double other_rate_ppb,
+                                 const OscillatorLimits& limits) const {
+    const double margin_ppb =
+        std::max({kMinMarginPpb, kDeviationCount * deviation_ppb_,
+                  2 * limits.max_wander_ppb + kDriftDurationS * limits.max_drift_ppb_per_s});
     return sample_count_ > 0 &&
            std::abs(rate_ppb - mean_ppb_) > 2 * std::abs(other_rate_ppb - mean_ppb_) + margin_ppb;
   }
@@ -35,6 +40,7 @@ class DriftArbiter {
   static constexpr int kMaxSampleCount = 1000;
   static constexpr double kMinMarginPpb = 2;
   static constexpr double kDeviationCount = 3;
+  static constexpr double kDriftDurationS = 30;
 
   OscillatorTime next_sample_time_ = OscillatorTime::min();
   int sample_count_ = 0;

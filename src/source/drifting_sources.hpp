@@ -11,7 +11,7 @@ namespace synctree {
 
 /// Updates `Candidate::is_drifting` of each of `sources`. The node's bound covers both sides of a
 /// disagreement, whichever it follows.
-void mark_drifting_sources(const DriftArbiter& arbiter,
+void mark_drifting_sources(const DriftArbiter& arbiter, const OscillatorLimits& limits,
                            std::span<const std::unique_ptr<Source>> sources);
 
 }  // namespace synctree

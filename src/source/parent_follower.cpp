@@ -233,7 +233,7 @@ void ParentFollower::select_parent(Instant now) {
         estimate ? std::optional{estimate->clamp_estimate()} : std::nullopt,
         config_.phase_budget_ns);
   }
-  mark_drifting_sources(drift_arbiter_, sources_);
+  mark_drifting_sources(drift_arbiter_, config_.oscillator, sources_);
   selector_.select_parent(now.monotonic, candidates_, config_.phase_budget_ns);
   selector_.select_weighted_standbys(now.monotonic, candidates_, lease_.get_grandmaster(),
                                      config_.phase_budget_ns);
