@@ -245,7 +245,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [A server removed a slow standby between its requests](slow-standby-is-removed.md)
 - [A PHC jump that the host clock proved was ignored](small-phc-jump-is-ignored.md)
 - [A small PHC reset, or one under a stopped daemon, gave a false bound](small-phc-reset-is-missed.md)
-- [A relay that has not yet seen a spoof narrows a radio's bound (open)](spoof-seen-by-one-relay.md)
+- [A relay that has not yet seen a spoof narrowed a radio's bound](spoof-seen-by-one-relay.md)
 - [One outdated Announce renewed a third party's lease](stale-announce-renews-lease.md)
 - [A stale UTC offset became valid on the second day after a leap second](stale-leap-flag-is-valid.md)
 - [The flag of a past leap second was ignored beside an impossible UTC offset](stale-leap-flag-with-impossible-offset.md)

@@ -27,10 +27,13 @@ std::optional<Interval> FaultDetector::measure_step(const SourceObservation& sou
     step_.time = source.now;
     abrupt_step_ns_.reset();
   };
-  // The midpoint of an older checkpoint is too uncertain.
+  // The midpoint of an older checkpoint is too uncertain, unless it has hardly grown.
   if (source.has_new_fault) {
     cancel_measurement();
-    if (set.get_anchor() < source.checkpoint.get_anchor() + 2 * kHorizon)
+    const double growth_ns = 2 * (source.checkpoint.extrapolate(set.get_anchor()).get_radius_ns() -
+                                  source.checkpoint.get_radius_ns());
+    if (set.get_anchor() < source.checkpoint.get_anchor() + 2 * kHorizon ||
+        growth_ns < kNearFloorNs)
       start_tracker(source.checkpoint);
   }
   if (!step_tracker_ && source.repaired_set != nullptr) start_tracker(*source.repaired_set);
@@ -165,7 +168,10 @@ TimeSet FaultDetector::widen_for_ramp(const TimeSet& set, MonotonicTime now,
                                       const TimeSet& source_set, const LinkBound* link,
                                       bool is_suspect) const {
   if (!ramp_tracker_) return set;
-  const double lag_ppb = ramp_tracker_->compute_rate_lag_ppb(now, source_set, is_suspect);
+  // A slow ramp outlasts the suspicion of its first break. Unlike a step, it compresses the next
+  // set.
+  const bool allows_step = is_suspect || width_deficit_ns_ > 0;
+  const double lag_ppb = ramp_tracker_->compute_rate_lag_ppb(now, source_set, allows_step);
   if (lag_ppb == 0) return set;
   double lag_ns = std::abs(lag_ppb) * to_seconds(now - ramp_tracker_->get_restart_time()) / 2;
   if (link != nullptr) {

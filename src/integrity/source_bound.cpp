@@ -164,9 +164,20 @@ void SourceBound::update_set(Instant now, const ServedTime& served,
   }
 }
 
-void SourceBound::add_pulse(Instant now, const TimeSet& pulse, ClockIdentity identity) {
+void SourceBound::add_pulse(Instant now, TimeSet pulse, ClockIdentity identity) {
   // A receiver that acquires the signal again may give another time.
   if (!is_answering_ && is_suspect()) withdraw_set();
+  // Rule 2. A step empties one set, and a rate beyond the offset limit empties the next one too.
+  exceeds_offset_limit_ |= polygon_ && is_suspect() && record_.set &&
+                           now.monotonic < set_start_ + kHorizon && !record_.set->overlaps(pulse);
+  if (exceeds_offset_limit_) {
+    pulse = {pulse.get_anchor(),
+             pulse.get_origin(),
+             pulse.compute_error_ns(pulse.get_origin()),
+             Interval{}.widen(drop_offset_limit(pulse.get_limits()).max_offset_ppb),
+             pulse.get_limits(),
+             pulse.get_assurance()};
+  }
   record_.grandmaster = identity;
   served_.time = pulse;
   if (!has_recent_pulse_ || !recent_pulses_->apply_box(pulse))

@@ -39,7 +39,7 @@ class SourceBound {
   void update_set(Instant now, const ServedTime& served, const GrandmasterData& grandmaster,
                   bool has_lease);
   /// Takes the set of one pulse, if this source is the local reference of the node `identity`.
-  void add_pulse(Instant now, const TimeSet& pulse, ClockIdentity identity);
+  void add_pulse(Instant now, TimeSet pulse, ClockIdentity identity);
   void set_answering(bool is_answering) { is_answering_ = is_answering; }
   /// A truechimer that cannot lock the node does not stop the adoption timeout.
   void set_usable(bool is_usable) { is_usable_ = is_usable; }
@@ -190,6 +190,7 @@ class SourceBound {
   RouteCalibrations stored_calibrations_;
   std::optional<TimeSet> emptied_set_;  ///< The last one before the newest contradiction.
   bool has_recent_pulse_ = false;       ///< The pulse in `served_` is newer than every suspicion.
+  bool exceeds_offset_limit_ = false;   ///< Pulses no longer limit the rate.
   /// Of all such pulses. One alone says nothing of the rate.
   std::unique_ptr<PhaseSet<ReferenceTime>> recent_pulses_;
   /// True time moves against only the local oscillator, so earlier compositions narrow later ones.

@@ -135,6 +135,8 @@ class SourceCombiner {
   [[nodiscard]] bool is_upstream(const SourceBound& source) const;
   [[nodiscard]] bool may_narrow(const SourceBound& source) const;
   void transfer_disagreement(const SourceBound* active);
+  /// Widens `set` by each truechimer that disagrees with `common_set`, and then raises the alarm.
+  TimeSet cover_disagreements(TimeSet set, const TimeSet& common_set, const SourceBound* active);
   TimeSet compute_own_set(Instant now, const TimeSet& base, const SourceBound* active);
   [[nodiscard]] TimeSet intersect_truechimers(MonotonicTime now, TimeSet set,
                                               const SourceBound* active);
@@ -149,6 +151,7 @@ class SourceCombiner {
   [[nodiscard]] std::optional<TimeSet> take_objection_cover(MonotonicTime now,
                                                             const TimeSet& own_set);
   [[nodiscard]] std::optional<TimeSet> find_hull(OscillatorTime now, SourceBound& origin) const;
+  [[nodiscard]] TimeSet cover_undetected_disputes(TimeSet set, const TimeSet& own_set) const;
   void update_contradicted_set(SourceBound& origin, const TimeSet& own_set,
                                const std::optional<TimeSet>& hull) const;
 

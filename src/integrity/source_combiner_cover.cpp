@@ -14,6 +14,22 @@ void SourceCombiner::transfer_disagreement(const SourceBound* active) {
   }
 }
 
+// Rule 4.
+TimeSet SourceCombiner::cover_disagreements(TimeSet set, const TimeSet& common_set,
+                                            const SourceBound* active) {
+  for (SourceBound* source : sources_) {
+    const std::optional<TimeSet> cover = source->update_disagreement(common_set, active);
+    if (!cover) continue;
+    set = set.compute_hull(*cover);
+    has_alarm_ = has_disagreement_ = true;
+    // The checkpoint rests on this source, so it may cut true time out of the active one's set.
+    if (active != nullptr && active != source && active->is_truechimer() && history_ &&
+        source->use_time_ >= history_->get_checkpoint().time)
+      set = set.compute_hull(active->get_set().value());
+  }
+  return set;
+}
+
 // Rule 10.
 TimeSet SourceCombiner::restore_width(const TimeSet& set) {
   for (const SourceBound* source : sources_) {
@@ -84,6 +100,30 @@ std::optional<TimeSet> SourceCombiner::find_hull(OscillatorTime now, SourceBound
     }
   }
   return hull;
+}
+
+// Rule 4. A relay detects a second grandmaster's offset only once their two sets conflict. Until
+// then, that time is within one width of the relay's set, and another relay's set of it within two.
+// So a relay refutes only a cover that is wider than that.
+TimeSet SourceCombiner::cover_undetected_disputes(TimeSet set, const TimeSet& own_set) const {
+  for (const SourceBound* origin : sources_) {
+    const SourceRecord& record = origin->record_;
+    if (!record.followed_set || !record.inherited_hull || !origin->is_answering_ ||
+        origin->is_suspect() || (is_relay_ && record.steps_removed > state_.steps_removed))
+      continue;
+    bool may_be_undetected = false;
+    bool is_refuted = false;
+    for (const SourceBound* source : sources_) {
+      if (source == origin || !source->is_answering_ || !may_narrow(*source)) continue;
+      const double width_ns = 2 * source->served_.time.get_radius_ns();
+      // A grandmaster compares no times, and `find_hull` handles a relay with a cover of its own.
+      const bool is_near = source->record_.steps_removed > 0 && !source->served_.followed_time &&
+                           own_set.cover_jump(2 * width_ns).covers_times(*record.inherited_hull);
+      (is_near ? may_be_undetected : is_refuted) = true;
+    }
+    if (may_be_undetected && !is_refuted) set = set.compute_hull(*record.inherited_hull);
+  }
+  return set;
 }
 
 // Agreement does not show which side of a contradiction was wrong. If it was the node, its earlier

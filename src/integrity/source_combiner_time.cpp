@@ -93,13 +93,8 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
   transfer_disagreement(active);
   const TimeSet common_set = agreed_set_ ? *base : compute_own_set(now, *base, active);
   const TimeSet own_set = agreed_set_ ? common_set : restore_width(common_set);
-  ServedTime served{.time = own_set, .withdrawal_count = state_.withdrawal_count};
-  for (SourceBound* source : sources_) {
-    const std::optional<TimeSet> set = source->update_disagreement(common_set, active);
-    if (!set) continue;
-    served.time = served.time.compute_hull(*set);
-    has_alarm_ = has_disagreement_ = true;
-  }
+  ServedTime served{.time = cover_disagreements(own_set, common_set, active),
+                    .withdrawal_count = state_.withdrawal_count};
   if (history_ && !agreed_set_) {
     add_pending({served.time, now.monotonic}, active);
   } else if (!history_) {
@@ -115,6 +110,7 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
     served.time = served.time.compute_hull(*hull);
     has_alarm_ |= !own_set.overlaps(*hull) || count_current(false) == 0;
   }
+  served.time = cover_undetected_disputes(served.time, own_set);
   if (const std::optional<TimeSet> cover = take_objection_cover(now.monotonic, own_set)) {
     served.time = served.time.compute_hull(*cover);
     has_alarm_ = true;

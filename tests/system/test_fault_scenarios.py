@@ -96,7 +96,6 @@ def test_median_violation_count_over_seeds(name, promise, max_median, seed_count
     [
         ("timing-dependent/sweep-3-2221", {"relock": 19}, 100, 4),
         ("broken-limits/own-step-in-cut-off-ring", {"relock": 1}, 8, 6),
-        ("timing-dependent/slow-spoof-seen-by-one-relay", {"bound": 1}, 0, 8),
         ("timing-dependent/repaired-relay-stays-refused", {"relock": 24}, 0, 4),
         ("timing-dependent/surveyed-chain-with-kernel-timestamps", {"relock": 3}, 0, 4),
     ],
@@ -115,6 +114,23 @@ def test_open_bug_shows_only_with_few_packet_timings(
     assert failure_count <= seed_count / 2
     if failure_count:
         pytest.xfail(f"{failure_count} of {seed_count} seeds violate {', '.join(ceilings)}")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize(
+    "partition_s, ppb_per_s",
+    [(200, 3), (200, -5), (200, -10), (200, 20), (60, 20), (0, -2), (0, 5), (0, 20)],
+)
+def test_own_ramp_on_a_changeable_route_keeps_the_bound(partition_s, ppb_per_s, seed, tmp_path):
+    """Without a partition, the route is still verified when the ramp begins."""
+    text = (SCENARIO_DIRECTORY / "broken-limits/slow-ramp-after-partition.toml").read_text()
+    partition = rf"\g<1>{partition_s} }},\n" if partition_s else ""
+    text = re.sub(r'(.*"partition".*duration_s = ).*\n', partition, text)
+    path = tmp_path / "ramp.toml"
+    path.write_text(text.replace("ppb_per_s = 10,", f"ppb_per_s = {ppb_per_s},"))
+    report = simulate_scenario(path, tmp_path, "--seed", seed, expected_status=None)
+    assert select_violations_over_ceilings(path, report["violations"]) == {}
+    assert report["min_bound_slack_ns"] >= 0
 
 
 @pytest.mark.parametrize("seed", [13, 15, 22, 33, 35, 36])

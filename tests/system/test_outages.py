@@ -30,20 +30,20 @@ def test_radios_leave_a_slowly_spoofed_grandmaster(seed, tmp_path):
     assert report["max_abs_error_ns"] <= 1500
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_radios_do_not_move_to_a_slowly_spoofed_standby(seed, tmp_path):
-    scenario = "outages/slow-spoof-of-standby.toml"
+@pytest.mark.parametrize(
+    "suffix, seed", [("", 1), ("", 2), ("-with-tcxos", 88403), ("-with-tcxos", 88404)]
+)
+def test_radios_do_not_move_to_a_slowly_spoofed_standby(suffix, seed, tmp_path):
+    scenario = f"outages/slow-spoof-of-standby{suffix}.toml"
     report = simulate_scenario(scenario, tmp_path, "--seed", seed, expected_status=None)
     assert report["max_abs_error_ns"] <= 140
     assert {key for key, count in report["violations"].items() if count} <= {"relock"}
 
 
-def test_tcxo_relays_do_not_move_to_a_slowly_spoofed_standby(tmp_path):
-    scenario = "timing-dependent/slow-spoof-of-standby-with-tcxos.toml"
-    report = simulate_scenario(scenario, tmp_path, expected_status=None)
-    assert {key for key, count in report["violations"].items() if count} <= {"relock"}
-    if report["max_abs_error_ns"] > 1500:
-        pytest.xfail("a TCXO that drifts with the spoofed grandmaster supports it")
+@pytest.mark.parametrize("seed", [773004, 773011, 773017, 773026])
+def test_bound_holds_while_only_one_relay_has_detected_a_spoof(seed, tmp_path):
+    scenario = "outages/slow-spoof-seen-by-one-relay.toml"
+    assert not any(simulate_scenario(scenario, tmp_path, "--seed", seed)["violations"].values())
 
 
 def test_a_wrong_choice_between_drifting_grandmasters_gives_no_lock(tmp_path):
