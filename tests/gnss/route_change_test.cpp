@@ -267,7 +267,7 @@ TEST(RouteChangeTest, KnownFailureLoadedSurveyedHopHasNoLockInAnOutage) {
                          .oscillator = "crystal"};
   scenario.add_event(200, "reference_loss");
   int unlocked_count = 0;
-  for (; scenario.seed <= 6; ++scenario.seed) {
+  for (; scenario.seed <= 18; ++scenario.seed) {
     const ObservedRun run = scenario.simulate();
     ASSERT_TRUE(get_asymmetry_ns(run, 199));
     unlocked_count += run.get_status("radio", 395).clock.state == ClockState::kLocked ? 0 : 1;
