@@ -40,6 +40,7 @@ One file for each decision: the problem, the options with their numbers, and the
 
 - [Sources that are alive but wrong](wrong-sources.md)
 - [A client's objection to its parent](objections.md)
+- [A client's claim to a relay that serves no time](claims-to-unlocked-relays.md)
 - [Frequency ramps beyond the declared drift](frequency-ramps.md)
 - [Silent steps and restarts on a congested chain](chain-steps.md)
 - [Recovery after a broken limit](recovery.md)

@@ -81,7 +81,7 @@ The four that remained are [fixed](bugs/slow-ramp-after-partition.md).
 - **Index 3988 of `--seed 361002`.** The PHC steps back before the restart, so the time and the bound are right. The restored page is that of a crash at the time of the backup, after which
   the holdover must be healthy. A reset count in the state file would reveal this restore, but not a snapshot of both files, and was not built. `test_fault_scenarios.py` runs both worlds.
 
-The checker still reports all three.
+Both have since been [fixed](claims-to-unlocked-relays.md), except for the snapshot of both files.
 
 ### The five fixes
 

@@ -129,3 +129,17 @@ Leads, with the files in `scenarios/known-failures/`:
 `min_rate_share` includes the link's own packet loss, and one exchange is 1.25% of a 5 s window. The
 full `carrier-chaos` had a window of 0.941 before its first fault, so 0.951 does not by itself show
 that a relay starved a client.
+
+## Where a sweep's time goes in 0.8.0
+
+`perf record` over 48 core-seconds of `sweep --seed 881001` (`simulate`). A plain schedule takes about 0.9 core-seconds, and a lifecycle schedule 0.5.
+
+| Part | Share |
+|---|---|
+| The nodes' own code, with the libraries that it calls | About 60% |
+| The simulator and the checker | 25%; the oscillator models and their Gaussian draws are 10% with `libm` |
+| The kernel, on a shared machine | 4% |
+| The oracle's solver | 3% |
+| Prefetching, which a small network does not need | 2% |
+
+No function has over 2.6%, so nothing was changed. A cheaper Gaussian draw would redraw every schedule.

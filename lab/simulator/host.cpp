@@ -244,6 +244,7 @@ void Host::check_oscillator() {
   if (check.is_reset) {
     if (is_logged_) context_.log.add_line(time_, node_, "oscillator_reset");
     reset_recovery_.reset_node(process_->get_node(), now_);
+    save_time_ = time_;  // The daemon saves new evidence at once.
   } else if (check.max_jump_ns > 0) {
     if (is_logged_) context_.log.add_line(time_, node_, "oscillator_jump");
     reset_recovery_.cover_jump(process_->get_node(), now_, check.max_jump_ns);

@@ -6,10 +6,10 @@ namespace synctree {
 
 bool CombinerEvidence::outdates(const std::optional<CombinerEvidence>& stored) const {
   if (!stored) {
-    // The counts matter only from the first lock on, which is saved anyway.
-    return std::ranges::any_of(sources, [](const SourceEvidence& source) {
-      return source.refusal || source.lowered_floor;
-    });
+    // The withdrawals matter only from the first lock on, which is saved anyway.
+    return reset_count != 0 || std::ranges::any_of(sources, [](const SourceEvidence& source) {
+             return source.refusal || source.lowered_floor;
+           });
   }
   // The offset of a refusal can change with every exchange, which would wear out a flash memory.
   const auto get_stable_fields = [](const SourceEvidence& source) {
@@ -24,19 +24,21 @@ bool CombinerEvidence::outdates(const std::optional<CombinerEvidence>& stored) c
                       source.refusal.has_value(),
                       source.lowered_floor.has_value()};
   };
-  return withdrawal_count != stored->withdrawal_count ||
+  return withdrawal_count != stored->withdrawal_count || reset_count != stored->reset_count ||
          !std::ranges::equal(sources, stored->sources, {}, get_stable_fields, get_stable_fields);
 }
 
 CombinerEvidence CombinerRecord::export_evidence() const {
-  CombinerEvidence evidence{state.withdrawal_count};
+  CombinerEvidence evidence{.withdrawal_count = state.withdrawal_count,
+                            .reset_count = state.reset_count};
   evidence.sources.reserve(sources.size());
   for (const SourceRecord& source : sources) evidence.sources.push_back(source.export_evidence());
   return evidence;
 }
 
 CombinerRecord CombinerRecord::from_evidence(const CombinerEvidence& evidence) {
-  CombinerRecord record{.state = {.withdrawal_count = evidence.withdrawal_count}};
+  CombinerRecord record{.state = {.withdrawal_count = evidence.withdrawal_count,
+                                  .reset_count = evidence.reset_count}};
   for (const SourceEvidence& source : evidence.sources)
     record.sources.push_back(SourceRecord::from_evidence(source));
   return record;

@@ -20,6 +20,7 @@ struct CombinerState {
   std::uint8_t withdrawal_count = 0;
   /// A checkpoint from before this time proves nothing, and serves only to find suspects.
   MonotonicTime revocation_time = MonotonicTime::min();
+  std::uint32_t reset_count = 0;  ///< Of a grandmaster's locked clock.
 
   void count_withdrawal() {
     withdrawal_count = static_cast<std::uint8_t>(1 + withdrawal_count % UINT8_MAX);
@@ -31,9 +32,10 @@ struct CombinerState {
 struct CombinerEvidence {
   std::uint8_t withdrawal_count = 0;
   std::vector<SourceEvidence> sources;
+  std::uint32_t reset_count = 0;
 
-  /// Returns whether a start from `stored` would miss a refusal, a refutation, a withdrawal or an
-  /// edit, or restore one that has ended.
+  /// Returns whether a start from `stored` would miss a refusal, a refutation, a withdrawal, a
+  /// reset or an edit, or restore one that has ended.
   [[nodiscard]] bool outdates(const std::optional<CombinerEvidence>& stored) const;
 
   friend bool operator==(const CombinerEvidence&, const CombinerEvidence&) = default;

@@ -40,16 +40,17 @@ bool is_tied(std::span<const Vote> votes, Interval majority_ns) {
   return !common_ns;
 }
 
-/// The sources of one branch repeat one time. So one that covers no dispute votes only for the
-/// times that it shares with the narrowest of them, if the two agree.
+/// The sources of one branch repeat one time. So each votes only for the times that it shares with
+/// the narrowest of them, if the two agree. What it covers beyond that, it has from another branch.
 std::vector<Vote> narrow_branches(std::span<const Vote> votes) {
   std::vector<Vote> narrowed(votes.begin(), votes.end());
   for (Vote& vote : narrowed) {
-    if (vote.branch == 0 || vote.followed_time_ns != vote.time_ns) continue;
+    if (vote.branch == 0) continue;
     const Vote& narrowest = *std::ranges::min_element(votes, {}, [&](const Vote& other) {
       return other.branch == vote.branch ? other.time_ns.get_width() : HUGE_VAL;
     });
-    vote.time_ns = vote.time_ns.intersect(narrowest.time_ns).value_or(vote.time_ns);
+    if (vote.followed_time_ns.overlaps(narrowest.time_ns))
+      vote.time_ns = vote.time_ns.intersect(narrowest.time_ns).value_or(vote.time_ns);
   }
   return narrowed;
 }

@@ -198,6 +198,7 @@ void SourceBound::narrow_set(Instant now, const TimeSet& set) {
                                   : compute_margin_ns() + estimate_round_trip_ns(),
                       is_restarted);
   is_updated_ = record_.has_answered = true;
+  claim_objection_ = {};
   is_hull_dismissed_ = record_.is_revoked = false;
   review_repair(now.monotonic);
   if (!review_margin()) return;

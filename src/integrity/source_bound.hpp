@@ -6,6 +6,7 @@
 
 #include "integrity/fault_detector.hpp"
 #include "integrity/source_record.hpp"
+#include "integrity/time_claims.hpp"
 #include "path/link_bound.hpp"
 #include "proof/served_time.hpp"
 
@@ -77,6 +78,8 @@ class SourceBound {
   }
   /// Returns the offset of the other sources that have lately contradicted this one, or zero.
   [[nodiscard]] Interval get_objection_ns() const { return objection_ns_; }
+  [[nodiscard]] ClaimObjection& get_claim_objection() { return claim_objection_; }
+  [[nodiscard]] bool awaits_first_set() const { return record_.is_first_set && !record_.set; }
   void describe_working_set(bool has_reply, WorkingSet& working_set) const {
     working_set.add_range(this, &stored_survey_ns_);
     has_reply ? working_set.add_object(polygon_) : working_set.add_last_line(polygon_);
@@ -179,6 +182,7 @@ class SourceBound {
   MonotonicTime break_time_ = MonotonicTime::min();
   MonotonicTime objection_expiry_;
   Interval objection_ns_;
+  ClaimObjection claim_objection_;  ///< A set of the parent, or any revocation, discards it.
   /// Since then, a truechimer has refuted the refusal.
   MonotonicTime agreement_start_ = MonotonicTime::max();
   /// The middle of the last checkpoint's rates. A repair moves the rate toward it.

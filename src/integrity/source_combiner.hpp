@@ -38,6 +38,11 @@ class SourceCombiner {
   /// Returns `set`, narrowed by what the frequency reference has added until the last decision.
   [[nodiscard]] TimeSet syntonize_set(const TimeSet& set) const;
 
+  /// Returns the set that a source must overlap, or be refused. Empty before the first lock.
+  [[nodiscard]] std::optional<TimeSet> get_detecting_set() const {
+    return history_ ? std::optional{history_->get_checkpoint().set} : std::nullopt;
+  }
+
   /// Decides which sources are suspects. Call it after their `update_set`.
   void assess_sources(Instant now);
   /// Notes for the next `decide_time` that a client's other sources are `offset_ns` ahead of
@@ -147,6 +152,8 @@ class SourceCombiner {
   void track_sustained_widths(const SourceBound* active, const TimeSet& own_set);
   [[nodiscard]] TimeSet restore_width(const TimeSet& set);
   [[nodiscard]] TimeSet widen_for_compressions(OscillatorTime now, TimeSet set) const;
+  /// Widens `time` by the objections of parents that serve no time yet.
+  void cover_claim_objections(MonotonicTime now, const TimeSet& own_set, TimeSet& time);
   /// Returns what the objections since the last call add to `own_set`.
   [[nodiscard]] std::optional<TimeSet> take_objection_cover(MonotonicTime now,
                                                             const TimeSet& own_set);

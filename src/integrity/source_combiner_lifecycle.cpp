@@ -155,7 +155,10 @@ void SourceCombiner::process_revocations(MonotonicTime now) {
   }
   if (revoked_sources.empty() && state_.revocation_time != now) return;
   // A contradiction may have rested on either side's limits. One that remains is found again.
-  for (SourceBound* source : sources_) source->objection_ns_ = {};
+  for (SourceBound* source : sources_) {
+    source->objection_ns_ = {};
+    source->claim_objection_ = {};
+  }
   edits_->add_shift(max_shift_ns);
   if (counted_origin) {
     edits_->add_revocation(*counted_origin);

@@ -50,8 +50,19 @@ void SourceCombiner::update_objections(MonotonicTime now) {
 
 void SourceCombiner::add_objection(Interval offset_ns, const SourceBound* source) {
   objections_ns_.push_back(offset_ns);
-  if (source != nullptr && source->record_.is_first_set && !source->get_set())
+  if (source != nullptr && source->awaits_first_set())
     parent_objection_ns_ = std::max(parent_objection_ns_, offset_ns.get_magnitude());
+}
+
+// That parent would disagree if it served, as in rules 4 and 7. Two current sources outnumber it.
+void SourceCombiner::cover_claim_objections(MonotonicTime now, const TimeSet& own_set,
+                                            TimeSet& time) {
+  double offset_ns = 0;
+  for (const SourceBound* source : sources_)
+    offset_ns = std::max(offset_ns, source->claim_objection_.get_offset_ns(now));
+  if (offset_ns == 0 || count_current(false) > 1) return;
+  time = time.compute_hull(own_set.cover_jump(offset_ns));
+  has_alarm_ = true;
 }
 
 // A client alone may be the one that is wrong, so its objection counts only with other evidence.

@@ -95,6 +95,7 @@ std::optional<TimeResult> SourceCombiner::decide_time(Instant now, const SourceB
   const TimeSet own_set = agreed_set_ ? common_set : restore_width(common_set);
   ServedTime served{.time = cover_disagreements(own_set, common_set, active),
                     .withdrawal_count = state_.withdrawal_count};
+  cover_claim_objections(now.monotonic, own_set, served.time);
   if (history_ && !agreed_set_) {
     add_pending({served.time, now.monotonic}, active);
   } else if (!history_) {

@@ -73,9 +73,9 @@ Node::Implementation::Implementation(NodeConfig config, const NodeStartup& start
   if (record.oscillator_epoch != 0) oscillator_epoch_ = record.oscillator_epoch;
   const bool has_checkpoint = startup.checkpoint && startup.checkpoint->belongs_to(record);
   if (has_checkpoint) oscillator_epoch_ = startup.checkpoint->oscillator_epoch;
+  const CombinerEvidence evidence = startup.saved_state.evidence.value_or(CombinerEvidence{});
   const CombinerRecord combiner =
-      recover_combiner(startup.now, record, startup.checkpoint,
-                       startup.saved_state.evidence.value_or(CombinerEvidence{}), config_);
+      recover_combiner(startup.now, record, startup.checkpoint, evidence, config_);
   ticks_ = {startup.now.monotonic, tick_period_, static_cast<std::uint32_t>(random_engine())};
   if (config_.role != Role::kRadio) {
     server_ = std::make_unique<Server>(config_.server, port_, random_engine());
@@ -106,7 +106,7 @@ Node::Implementation::Implementation(NodeConfig config, const NodeStartup& start
   if (parents_) return;
   grandmaster_record_ = GrandmasterRecord(combiner, has_checkpoint ? record.epoch : 0);
   declare_reference_limits(startup.now.monotonic);
-  if (lacks_grandmaster_record(record, startup.checkpoint))
+  if (lacks_grandmaster_record(record, startup.checkpoint, evidence))
     reference_.handle_oscillator_jump(startup.now.monotonic, kMaxDeclarationErrorNs);
 }
 
@@ -304,6 +304,8 @@ void Node::Implementation::update_snapshot(Instant now, const ClockReading& read
   snapshot_.link.reset();
   if (!snapshot_.serving && parents_) {
     snapshot_.link = status.get_link_status();
+    snapshot_.checks_claims = status.served.time != TimeSet{} && !state_.is_disputed &&
+                              state_.condition > SourceCondition::kDisputed;
     // The node may have no set yet.
     snapshot_.link->oscillator_limits = compute_relative_limits(config_.oscillator);
     // Only a relay without time waits for votes.

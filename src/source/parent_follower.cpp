@@ -255,6 +255,7 @@ TimeState ParentFollower::decide_state(Instant now, const ClockRecord& record, b
   TimeState state{.adoption_count = combiner_.get_adoption_count(),
                   .is_disputed = combiner_.has_alarm(),
                   .is_quiet = selector_.is_quiet(now.monotonic)};
+  claim_time(now, result);
   if (result)
     describe_time(now.monotonic, *result, fuse_sources(now, state.target), has_locked, state);
   if (!has_locked && !first_lock_gate_.update_readiness(now.monotonic, candidates_)) {
@@ -313,6 +314,15 @@ bool ParentFollower::is_estimate_accurate(MonotonicTime now, const TimeEstimate&
       ++accurate_count;
   }
   return accurate_count >= std::min(possible_count, 2);
+}
+
+void ParentFollower::claim_time(Instant now, const std::optional<TimeResult>& result) {
+  const Candidate* const active = selector_.get_active();
+  if (!result || active == nullptr || !active->get_bound().is_current()) return;
+  for (const auto& source : sources_) {
+    if (source->get_session().is_link_only())
+      source->claim_time(now, result->own_set, combiner_.get_detecting_set());
+  }
 }
 
 std::optional<SourceEstimate> ParentFollower::fuse_sources(Instant now, ClockTarget& target) {

@@ -125,6 +125,8 @@ class ParentFollower {
   void select_parent(Instant now);
   /// Returns whether a radio's first step to `fused` has little to gain from a wait.
   [[nodiscard]] bool is_estimate_accurate(MonotonicTime now, const TimeEstimate& fused) const;
+  /// Has the parents that serve only their links check the time of `result`.
+  void claim_time(Instant now, const std::optional<TimeResult>& result);
   /// Returns the weighted mean of the parents that steer, and names its standbys in `target`.
   [[nodiscard]] std::optional<SourceEstimate> fuse_sources(Instant now, ClockTarget& target);
   [[nodiscard]] TimeState follow_reference(Instant now, const ClockRecord& record, bool has_locked);

@@ -12,6 +12,8 @@ namespace {
 
 /// A grandmaster's set allows for a loss of its reference until this long after its anchor.
 constexpr Duration kServedSetLifetime = 100ms;
+/// It exceeds the longest round trip of most links, and leaves most requests to the reports.
+constexpr Duration kClaimInterval = 1s;
 
 double compute_excess_radius_ns(const ServedTime& served, OscillatorTime time) {
   if (served.confirmed_radius_ns <= 0) return 0;
@@ -76,6 +78,8 @@ bool Source::handle_message(MonotonicTime now, const IncomingPacket& packet,
                             const Message& message) {
   if (message.type == MessageType::kAnnounce) session_.set_has_time(bound_.get_set().has_value());
   const auto [is_newest_reply, samples] = session_.handle_message(now, packet, message);
+  if (session_.is_objection(message))
+    bound_.get_claim_objection().add_objection(now, message.objection_ns.get_magnitude());
   // An answer that precedes this reply is superseded by it.
   if (is_newest_reply) std::ignore = session_.take_signaled_premises();
   if (is_newest_reply) prepare_link();
@@ -268,6 +272,17 @@ void Source::update_time(Instant now) {
                                      served.time.get_radius_ns()),
                link_set->get_radius_ns() + parent_radius_ns,
                path.max_asymmetry_ns || path.max_asymmetry_change_ns};
+}
+
+void Source::claim_time(Instant now, const TimeSet& time,
+                        const std::optional<TimeSet>& checkpoint) {
+  if (now.monotonic < next_claim_time_) return;
+  const std::optional<LinkSet> link_set = bound_.get_link().value().compute_set(now.oscillator);
+  if (!link_set) return;
+  next_claim_time_ = now.monotonic + kClaimInterval;
+  bound_.get_claim_objection().record_claim();
+  session_.set_claim(make_time_claim(oscillator_epoch_, *link_set, time,
+                                     bound_.awaits_first_set() ? std::nullopt : checkpoint));
 }
 
 bool Source::process_premises(const Premises& premises, double radius_ns) {

@@ -27,6 +27,8 @@ class Source final : public TimeSource {
   void handle_timestamp(TimestampToken token, OscillatorTime transmit_time);
   /// Composes the newest reply with the link.
   void update_time(Instant now) override;
+  /// Asks a parent that serves only its link to check the node's `time`.
+  void claim_time(Instant now, const TimeSet& time, const std::optional<TimeSet>& checkpoint);
   /// Returns whether a reply is missing, or has shown a fault that `update_time` has not seen.
   [[nodiscard]] bool has_urgent_input() const;
   void discard_measurements() override;
@@ -101,6 +103,7 @@ class Source final : public TimeSource {
   std::optional<SourceEstimator> estimator_;
   /// Of the last reply whose samples were added, if it has a `confirmed_radius_ns`.
   std::optional<ServedTime> previous_served_;
+  MonotonicTime next_claim_time_ = MonotonicTime::min();
 };
 
 }  // namespace synctree

@@ -78,9 +78,9 @@ SYNCTREE_DEFINE_FIELDS(SourceRecord, key, limits, premises, lowered_floor, has_a
                        trusts_parent_suspect, is_used, is_revoked, has_open_refutation, chain_time,
                        floor_change_time, floor_ns, earlier_floors_ns, inherited_hull, followed_set,
                        contradicted_set, step)
-SYNCTREE_DEFINE_FIELDS(CombinerEvidence, withdrawal_count, sources)
+SYNCTREE_DEFINE_FIELDS(CombinerEvidence, withdrawal_count, sources, reset_count)
 SYNCTREE_DEFINE_FIELDS(CombinerState, first_lock_time, grandmaster, steps_removed, withdrawal_count,
-                       revocation_time)
+                       revocation_time, reset_count)
 SYNCTREE_DEFINE_FIELDS(Checkpoint, set, time)
 SYNCTREE_DEFINE_FIELDS(CombinerRecord, checkpoint, state, sources, syntonized_set)
 SYNCTREE_DEFINE_FIELDS(ArchivedSample, local_time, remote_time, residence_time_ns,

@@ -54,7 +54,7 @@ constexpr auto kAddedKeys = std::to_array<std::string_view>(
     {"source_keys", "queueing_ns", "holdover_budget_ns", "no_synctree_ancestor", "driver",
      "frequency_reference", "max_round_trip_change_ns", "cooling_allowance_ns", "premises",
      "is_adoptable", "is_corroborated", "has_jumped", "conflicting_keys", "explained_ns",
-     "max_shift_exponent"});
+     "max_shift_exponent", "reset_count"});
 
 /// Throws unless `value` has each key of `expected`, at any depth. A later release may add keys,
 /// and only a damaged name gives both a missing key and an unknown one.

@@ -33,6 +33,15 @@ TEST(Majority, WideSourceOfABranchDoesNotOutvoteItsNarrowOne) {
   EXPECT_EQ(find_majority(votes), kEarlyNs);
 }
 
+TEST(Majority, CoveringSourceOfABranchDoesNotOutvoteItsUndisputedOne) {
+  std::array votes{Vote{.time_ns = kEarlyNs, .branch = 1},
+                   Vote{.time_ns = kBothNs, .branch = 1, .followed_time_ns = kEarlyNs},
+                   Vote{.time_ns = kLateNs, .branch = 2}};
+  EXPECT_FALSE(find_majority(votes));
+  votes[1].followed_time_ns = kLateNs;
+  EXPECT_EQ(find_majority(votes), kLateNs);
+}
+
 TEST(Majority, SecondPathToOneGrandmasterBreaksNoTie) {
   const std::array votes{make_vote(kEarlyNs, 1), make_vote(kLateNs, 2),
                          make_covering_vote(kLateNs, 2)};

@@ -90,49 +90,6 @@ TEST(FalseLimitTest, RelayCannotTellItsOwnFalseOffsetFromThatOfAClient) {
   EXPECT_NEAR(std::abs(wrong.error_ns), 20'000, 200);
 }
 
-/// A radio has two relays, of which the first is over its budget and serves only its link. The
-/// second one's uplink has an undeclared asymmetry of 20 us. If `are_limits_true`, the first one's
-/// has the opposite asymmetry instead, within its limit, and all three oscillators are 20 us ahead.
-NodeOutcome run_radio_with_unlocked_parent(bool are_limits_true) {
-  TestNetwork network;
-  network.add_host(Role::kGrandmaster);
-  TestNetwork::Host& unlocked_relay = network.add_host(Role::kRelay, {0});
-  TestNetwork::Host& relay = network.add_host(Role::kRelay, {0});
-  TestNetwork::Host& radio = network.add_host(Role::kRadio, {1, 2});
-  unlocked_relay.config.parents[0].path.max_asymmetry_ns = are_limits_true ? 30'000 : 10'000;
-  for (TestNetwork::Host* host : {&unlocked_relay, &relay, &radio}) {
-    if (are_limits_true) host->phase += 20us;
-    host->record.reset();
-    host->checkpoint.reset();
-    host->start_node();
-  }
-  const Endpoint grandmaster = make_endpoint(0);
-  const Endpoint client = make_endpoint(are_limits_true ? unlocked_relay.index : relay.index);
-  const Duration asymmetry = are_limits_true ? -20us : 20us;
-  network.packet_filter = [&](InFlightPacket& packet) {
-    if (packet.source == grandmaster && packet.destination == client) packet.delay += asymmetry;
-    if (packet.source == client && packet.destination == grandmaster) packet.delay -= asymmetry;
-    return true;
-  };
-  network.run_for(60s);
-  EXPECT_FALSE(unlocked_relay.is_locked());
-  EXPECT_GT(radio.get_status().parents.at(0).exchange_count, 0);
-  return {radio.is_locked(), radio.get_error_ns(),
-          to_nanoseconds(radio.read_page().time.time_since_epoch() -
-                         radio.read_clocks().oscillator.time_since_epoch())};
-}
-
-// All timestamps are the same in both cases. Only the unlocked relay's time would tell them apart,
-// and it must not serve that. Within true limits, the radio must lock.
-TEST(FalseLimitTest, UnlockedParentCannotRevealTheFalseLimitOfAnother) {
-  const NodeOutcome correct = run_radio_with_unlocked_parent(true);
-  const NodeOutcome wrong = run_radio_with_unlocked_parent(false);
-  EXPECT_NEAR(correct.offset_ns, wrong.offset_ns, 20);
-  EXPECT_TRUE(correct.is_locked && wrong.is_locked);
-  EXPECT_NEAR(correct.error_ns, 0, 200);
-  EXPECT_NEAR(wrong.error_ns, -20'000, 200);
-}
-
 TEST(PremisesTest, ShiftBeyondAnyDeclarationReachesAClientThroughARestart) {
   EditLog server(std::nullopt, 0, 1);
   ParentPremises client = ParentPremises::from_first(server.get_premises());

@@ -142,7 +142,7 @@ def test_small_disagreement_of_two_grandmasters_is_covered(seed, tmp_path):
 def test_snapshot_from_before_an_undone_reset_gives_the_reads_of_a_crash(tmp_path):
     """The PHC steps back in both cases. After the crash, the holdover is rightly healthy."""
     text = (
-        SCENARIO_DIRECTORY / "known-failures/restored-page-hides-reset-in-holdover.toml"
+        SCENARIO_DIRECTORY / "regressions/restored-page-hides-reset-in-holdover.toml"
     ).read_text()
     snapshot_text = text.replace('"page"]', '"page", "state"], snapshot = true')
     crash_text = re.sub(r".*restore_files.*\n", "", text).replace("62.409", "61.167")

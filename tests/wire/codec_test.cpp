@@ -185,6 +185,22 @@ TEST(Codec, AnchorRequestCarriesAFiniteHoldoverOffset) {
     EXPECT_FALSE(is_decodable(encode_sample("grant", prefix + offset))) << offset;
 }
 
+TEST(Codec, CarriesAClaimAndRejectsAnInvalidOne) {
+  const std::string item = "8000 002A 025354 010011 00000007 0000000000000010 0000000000000020";
+  Message message = make_messages().at("grant");
+  message.claim = {7, RemoteTime{16ns}, ReferenceTime{32ns}, {-255.99999, 256}, {-1024, 1024}};
+  const Bytes bytes = encode_sample("grant", item + "C3800000 43800000 C4800000 44800000");
+  EXPECT_EQ(encode_bytes(message), bytes);
+  Message decoded;
+  ASSERT_TRUE(decode_message(bytes, decoded));
+  message.claim->error_ns.low = -256;
+  EXPECT_EQ(decoded.claim, message.claim);
+  for (const std::string ends :
+       {"43800000 C3800000 C4800000 44800000", "C3800000 43800000 7FC00000 44800000"})
+    EXPECT_FALSE(is_decodable(encode_sample("grant", item + ends))) << ends;
+  EXPECT_FALSE(is_decodable(encode_sample("grant", "8000 0006 025354 010011")));
+}
+
 TEST(Codec, LimitsTheNegotiationCount) {
   std::string tlvs;
   for (auto count = kGrantedTypes.size(); count < kMaxNegotiationCount; ++count)

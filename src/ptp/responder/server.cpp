@@ -9,6 +9,8 @@
 #include "ptp/responder/sync_token.hpp"
 #include "telemetry/report_store.hpp"
 
+#include "integrity/time_claims.hpp"
+
 namespace synctree {
 namespace {
 
@@ -143,6 +145,7 @@ void Server::handle_delay_req(Instant instant, const IncomingPacket& packet,
     grantee->request_time = now;
     grantee->endpoint.interface_index = packet.source.interface_index;
     store_report(now, *grantee, request);
+    check_claim(*grantee, request);
   }
   ++reply_count_;
   if (needs_high_rate(grantee->session)) high_need_time_.store(now, std::memory_order_relaxed);
@@ -173,6 +176,18 @@ void Server::store_report(MonotonicTime now, const Grantee& grantee, const Messa
   if (request.report.empty() || store == nullptr || may_be_forged(port_, request)) return;
   store->add_section(now, grantee.endpoint.address, grantee.identity.clock_identity,
                      request.report);
+}
+
+void Server::check_claim(const Grantee& grantee, const Message& request) {
+  if (!request.claim || !snapshot_.is_link_only(grantee.session) || !snapshot_.checks_claims ||
+      request.claim->oscillator_epoch != snapshot_.status.oscillator_epoch)
+    return;
+  const double objection_ns = find_objection_ns(*request.claim, snapshot_.status.served.time);
+  if (objection_ns == 0) return;
+  port_.send_message(grantee.endpoint, {.type = MessageType::kSignaling,
+                                        .sequence_id = request.sequence_id,
+                                        .target_port = request.source_port,
+                                        .objection_ns = Interval{}.widen(objection_ns)});
 }
 
 void Server::send_short_reply(Instant now, const PendingReply& reply) {

@@ -107,6 +107,7 @@ class Server {
   void update_capacity();
   void handle_delay_req(Instant instant, const IncomingPacket& packet, const Message& request);
   void store_report(MonotonicTime now, const Grantee& grantee, const Message& request) const;
+  void check_claim(const Grantee& grantee, const Message& request);
   [[nodiscard]] bool has_due_reply(MonotonicTime now) const {
     return !pending_replies_.empty() && pending_replies_.top().due_time <= now;
   }
@@ -119,7 +120,7 @@ class Server {
   void send_aligned_sync(MonotonicTime now, Grantee& grantee, Duration request_age);
   void send_due_messages(Instant now, Grantee& grantee);
 
-  const MessagePort& port_;
+  MessagePort& port_;
   ServiceSnapshot snapshot_;
   GrantTable table_;
   Transmitter transmitter_;

@@ -19,7 +19,9 @@ struct ServiceSnapshot {
   bool forwards_drain = false;
   ClockRecord clock;  ///< Converts raw timestamps for the standard fields.
   SourceStatus status;
-  std::optional<LinkStatus> link;        ///< Set on a relay that is not `serving`.
+  std::optional<LinkStatus> link;  ///< Set on a relay that is not `serving`.
+  /// With `link`: `status` has a current, undisputed time, against which claims are checked.
+  bool checks_claims = false;
   std::vector<std::uint8_t> path_trace;  ///< Ends with this node's identity.
   std::vector<std::uint8_t> propagated_tlvs;
   /// A relay's encoded `RelationItem`. Null unless a client has asked for it.

@@ -92,12 +92,15 @@ void ParentSession::send_request(MonotonicTime now) {
   matcher_.reserve_requests(static_cast<std::size_t>(rate_hz_ * to_seconds(kMaxRoundTrip)));
   matcher_.add_request(now, sequence_id_);
   const EventFormat format = service_->get_event_format();
-  service_->send_request(
-      {.type = MessageType::kDelayReq,
-       .sequence_id = sequence_id_,
-       .event_format = format,
-       .synchronization_uncertain = is_acquiring_ && format == EventFormat::kFixedSize},
-      token_prefix_ | sequence_id_);
+  Message request{.type = MessageType::kDelayReq,
+                  .sequence_id = sequence_id_,
+                  .event_format = format,
+                  .synchronization_uncertain = is_acquiring_ && format == EventFormat::kFixedSize};
+  if (const auto claim = std::move(claim_); claim && is_link_only()) {
+    request.claim = *claim;
+    claim_sequence_id_ = sequence_id_;
+  }
+  service_->send_request(request, token_prefix_ | sequence_id_);
 }
 
 bool ParentSession::try_reconfigure(const ParentConfig& config) {

@@ -94,6 +94,17 @@ class ParentSession {
     gain_meter_ = {};
     unconfirmed_samples_.clear();
   }
+  /// The next Delay_Req carries `claim`, if the parent then still serves only its link.
+  void set_claim(const TimeClaim& claim) {
+    claim_ = std::make_unique<TimeClaim>(claim);
+    claim_sequence_id_.reset();
+  }
+  /// Returns whether `message` is the parent's objection to the last claim.
+  [[nodiscard]] bool is_objection(const Message& message) const {
+    return message.type == MessageType::kSignaling && !message.session &&
+           message.objection_ns != Interval{} && message.sequence_id == claim_sequence_id_ &&
+           is_link_only() && message.source_port == link_reply_->identity;
+  }
   void cancel_grants() { service_->cancel_grants(); }
 
   [[nodiscard]] MessageResult handle_message(MonotonicTime now, const IncomingPacket& packet,
@@ -179,6 +190,8 @@ class ParentSession {
   std::uint64_t exchange_count_ = 0;
   std::uint32_t key_id_ = 0;
   MonotonicTime sync_expiry_ = MonotonicTime::min();
+  std::unique_ptr<TimeClaim> claim_;
+  std::optional<std::uint16_t> claim_sequence_id_;
   SyncPhase sync_phase_;
   ReplacementSchedule replacements_;
   std::optional<LinkReply> link_reply_;

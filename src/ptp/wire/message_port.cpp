@@ -155,7 +155,8 @@ void MessagePort::send_own_message(const Endpoint& destination, const Message& m
   const bool is_fixed_size = message.event_format == EventFormat::kFixedSize;
   const bool needs_freshness = signer_ && (is_fixed_size || replay_guard_->has_peer(destination));
   std::span<const std::uint8_t> report;
-  if (report_outbox_ != nullptr && message.type == MessageType::kDelayReq && is_fixed_size)
+  if (report_outbox_ != nullptr && message.type == MessageType::kDelayReq && is_fixed_size &&
+      !message.claim)
     report = report_outbox_->take_section(destination);
   if (!needs_freshness && report.empty()) {
     transmit_message(receiver, message, token);
