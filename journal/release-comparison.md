@@ -36,6 +36,35 @@ Five detectable ones differ. On four more packet seeds, three of them are chance
 | 331 | A queue outlasts `floor_window_s` from the start. A link-only session surveys inside it, where 0.7.0 was still denied. That is the survey's stated limit, met sooner |
 | 231 | A relay's own frequency ramps at 29 ppb/s. Its link breaks, and a changeable route then loses its calibration, so the set is 28 µs wide. The ramp compresses it for 50 s before it empties. 0.7.0 kept the calibration, and broke every 20 s. By reading, rule 10 sees no lack of width, because the route tracker takes the compressed set for a proof and lowers the margin with it. It is [fixed](last-wrong-times.md#independent-tests): `broken-limits/ramp-on-lost-calibration` |
 
+### Three seeds
+
+Schedules of 400 with a detectable `bound` violation, and with any. The changes below were developed on the first two seeds. The third ran once, afterwards.
+
+| Seed | 0.7.0 | Before | Now |
+|---|---|---|---|
+| 361003 | 17, 40 | 18, 42 | 16, 40 |
+| 884211 | 12, 42 | 16, 46 | **14, 44** |
+| 884977 | 15, 40 | Not run | 10, 36 |
+
+The schedules that only this release failed were run on 6 to 10 packet seeds:
+
+| Index | Failing seeds: 0.7.0; before | Cause | Outcome |
+|---|---|---|---|
+| 79 of 884211 | 2; 6 of 6 | A ramp broke the link once. The adoption ended the cover, because one change of rate may be a step | Fixed, 0 of 6: the change also counts while the set lacks width. `broken-limits/ramp-outlasts-adoption` |
+| 86 of 361003 | 8; 10 of 10 | The same | 2 of 6 |
+| 243 of 361003 | 3; 4 of 10 | Another false bound after an adoption in a ramp, of 469 ns; not traced further | Unchanged |
+| 51 of 884211 | 2; 5 of 6 | A partition of 19 s left a checkpoint of 32 s, and rule 9 measured no step against one of over 30 s | Fixed, 0 of 6: an older one counts if it has grown by under 2 µs. `broken-limits/shorter-route-in-partition` |
+| 106 of 884211 | 0; 3 of 6 | The first lock comes 3.3 s after the start, before the packets refute a false `max_offset_ppb`. The false bound ends 0.4 s after they do | A cost of the faster lock, as in index 331 |
+| 292 of 884211 | 2; 6 of 6 | A queue hides a relay's own ramp from it. It locks at 34 s, and in 0.7.0 at 107 s | The same |
+| 291 and 346 of 884211 | 2; 3, and 0; 1 of 6 | A false bound of under 1 s beyond the excuse | Chance, not traced |
+
+Both releases failed index 392 of 361003. A step took a relay's oscillator beyond its offset limit, and each pulse's set assumed that limit again, so the bound was false before every pulse.
+Links already dropped the limit. Pulses now do once two sets have emptied within a horizon; after the first, a spoofed step would cost a bound of 1 ms. The test is `broken-limits/pulses-beyond-offset-limit`.
+
+Counting one change of rate for two horizons fixed index 86 on all six seeds. But it added five late locks in 800 schedules and took an undone step for a ramp, so it was rejected.
+
+Within the limits, `sweep --count 1000 --seed 884300` fails the same 22 schedules before and after, none of them unsafe. Five scenarios of GNSS outages keep their `locked_ratio` and `transmit_ratio` exactly.
+
 ## The reproductions of earlier bugs
 
 Of 160 scripts (`run`), 131 pass unchanged. So do the five field faults and their controls.
