@@ -137,6 +137,7 @@ One file for each decision: the problem, the options with their numbers, and the
 - [Fuzzing](fuzzing.md)
 - [Scenarios from outside the sweep](held-out-scenarios.md)
 - [Independent check](independent-check.md)
+- [The promises of 0.8.0, and a record of real clients](record-check-0.8.0.md)
 - [The lab's models](lab-models.md)
 - [Fitting 30,000 live radios on one machine](live-capacity.md)
 - [The CPU time of a full-size live run](live-cpu.md)
