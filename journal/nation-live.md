@@ -148,7 +148,7 @@ The worst gaps are now the tail of first locks, the alerts of a regional power c
 
 ### What a valid run still needs
 
-Neither remedy is built.
+The first remedy is [built](#compression-and-fewer-retransmissions).
 
 - **Six hosts were void for the packets of four senders.** Hosts 8, 10, 26 and 47 repeated 17,700 to 38,700 datagrams, and most of their receivers none. Hosts 8 and 26 lost only 4 to 5% to steal, and their own
   sampling was never 40 ms late. So the likely cause is a queue of up to 600 ms on the path, which the three requests for each gap then lengthen. A host sends about 10 MB/s, much of it the padding of event messages.
@@ -163,3 +163,37 @@ The gateway now compresses and repeats less, and a radio's first step waits for 
 5. Does the power cut give one incident in place of 1,331 alerts?
 
 Two hosts of 84 were void for the cold start's peak, so this run has 100 machines of 8 cores: 3,030 radios on each, a fifth fewer than those two had.
+
+## Compression, and fewer retransmissions
+
+**What the report shows.** Each of the four senders was late to one or two receivers only, and in one direction, so the queue belongs to a path. Host 49 lost about 170,000 packets of host 8, which at an estimated 13 each is 13,000 datagrams,
+and host 8 repeated 38,700: three times each, to little effect. The report cannot tell whether bytes or datagrams limit such a path, so both are lowered.
+
+| Change | What it gains by itself (`run`) |
+|---|---|
+| Each datagram is one independent Zstandard block, at level 1 | 384 bytes a packet become 36 with 24 relays and 1,800 radios on four hosts, and 20 in `crossing.toml`. At an MTU of 1,500, a datagram holds 17 packets instead of 3 |
+| At most one write to a host in 4 ms, instead of 2 | By construction, at most 250 datagrams a second on a path beside the 10 statuses, instead of 500. With the compression, the median crossing grows from 5.4 to 7.0 ms |
+| A datagram is repeated again only once a later one has passed its copy, and never while the path's round trip is over 62.5 ms | No more than one copy is in flight. See the last row below |
+
+The gateways of those four hosts take 0.30 cores instead of 0.22 for 42,000 packets a second. The decoder writes into a fixed buffer of 64,000 bytes, and `bundle_fuzzer` covers it.
+
+`bench/hosts/tunnel.py` now has any number of hosts, and a queue of 256 packets with a rate limit on each path. Each cell is one `run` on a saturated machine, old and new at the same time.
+The first row has the four hosts above, and the others `crossing.toml`.
+
+| Tunnel | Before (f3d98d47) | After |
+|---|---|---|
+| MTU 1,500 | void; 39% of the packets late, p99 517 ms | pass; none late, p99 15 ms |
+| 30 Mbit/s | void: silent for 10 s | pass; p99 10 ms |
+| 400 datagrams a second | void: silent for 10 s | pass; p99 26 ms |
+| 3% loss for each 1,500 bytes | void: silent for 10 s | pass; 0.02% lost, p99 18 ms |
+| 3 ms, stalls of up to 60 ms, 0.5% loss | void for a starved radio host; 1.5% late, 1,490 repeats | void: a median over 20 ms for 4 s; 1.2% late, 112 repeats |
+
+Compression does nothing against stalls, and the longer interval takes about 2 of the 20 ms that the median may have. No void rule changed.
+
+| Not built | Why |
+|---|---|
+| Removing only the padding | Replies have 200 bytes of status that repeat across a relay's clients, and a signature can follow the padding |
+| LZ4 | Not measured. It has no entropy coding, and the gateway's CPU time is not the limit |
+| One stream with history across datagrams | A loss would delay or corrupt the later ones, as with TCP |
+| A retention time of 62.5 ms, in place of the round trip | On a path with few packets, only the next status reveals a loss, up to 100 ms later |
+| Rarer statuses | They are 1,000 datagrams a second among 100 hosts, but only 10 on any path, and they feed the void rules |

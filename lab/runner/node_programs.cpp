@@ -36,6 +36,21 @@ void reject_simulation_keys(const Scenario& scenario) {
   }
 }
 
+std::vector<std::string> list_radio_host_arguments(const Scenario& scenario,
+                                                   const PlannedProcess& process,
+                                                   const RunDirectory& directory,
+                                                   const ServerSettings& servers) {
+  std::vector<std::string> arguments{find_installation_prefix() / kRadioHostPath};
+  if (!servers.metrics_endpoints.empty()) arguments.emplace_back(kSendReportsOption);
+  const auto has_events = [&](NodeIndex node) { return !scenario.nodes[node].events.empty(); };
+  if (std::ranges::none_of(process.nodes, has_events))
+    arguments.emplace_back(kSkipCheckpointsOption);
+  for (const NodeIndex node : process.nodes) {
+    arguments.push_back(directory.get_node_directory(node) / kConfigFileName);
+  }
+  return arguments;
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> list_lab_programs() {
@@ -92,15 +107,7 @@ std::vector<NodeProgram> prepare_node_programs(const Scenario& scenario,
     Command command{{prefix / kDaemonPath, "--config", config_path},
                     build_environment(directory, process.nodes.front())};
     if (process.is_radio_host) {
-      command.arguments = {prefix / kRadioHostPath};
-      if (!servers.metrics_endpoints.empty()) command.arguments.emplace_back(kSendReportsOption);
-      if (std::ranges::all_of(
-              process.nodes, [&](NodeIndex node) { return scenario.nodes[node].events.empty(); })) {
-        command.arguments.emplace_back(kSkipCheckpointsOption);
-      }
-      for (const NodeIndex node : process.nodes) {
-        command.arguments.push_back(directory.get_node_directory(node) / kConfigFileName);
-      }
+      command.arguments = list_radio_host_arguments(scenario, process, directory, servers);
       command.environment.push_back(fmt::format("{}=1", kLateStartVariable));
     }
     const bool is_steered = scenario.has_steered_phc(process.nodes.front());

@@ -122,6 +122,24 @@ def test_signal_leaves_no_process_or_file(network, tmp_path, signal_number):
     run.wait_for_exit(-signal_number)
 
 
+def test_hosted_radio_stores_a_checkpoint_only_if_an_event_names_it(network, tmp_path):
+    events = [make_event(500, "crash", "radio-0", duration_s=1)]
+    run = LiveRun(network, tmp_path, event=events, max_radio_processes=0)
+
+    def has_checkpoint(node):
+        path = run.run_directory / node / "clock"
+        return path.exists() and b"page_epoch" in path.read_bytes()
+
+    # A node stores its first checkpoint long before a relay can lock.
+    wait_until(lambda: has_checkpoint("radio-0"), "radio-0 stores a checkpoint")
+    wait_until((run.run_directory / "relay-0/control").exists, "relay-0 starts")
+    run.wait_for_lock("relay-0")
+    assert (run.run_directory / "radio-1/clock").exists()
+    assert not has_checkpoint("radio-1")
+    run.process.terminate()
+    run.wait_for_exit(-signal.SIGTERM)
+
+
 def test_stalled_lab_is_void(network, tmp_path):
     run = LiveRun(network, tmp_path, duration_s=6)
     run.process.send_signal(signal.SIGSTOP)
