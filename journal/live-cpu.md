@@ -145,3 +145,28 @@ prepared before time 0. It now takes a baseline there, so the first interval fol
 
 With that baseline (a3721940), **none of five runs was void**: seeds 663201 to 663205, 85 s with a grandmaster's crash, on another quiet machine, alternating with 0.7.0, of whose runs one was void.
 They took 19.5 to 20.6 cores against 24.5 to 25.2, and delivered 1.34 million packets a second against 1.02. No run without the baseline was made on that machine, so its share of the gain is not known.
+
+## carrier-chaos at full size
+
+Both are `run` for 560 s, each on another quiet 32-vCPU EPYC machine. Neither had a violation, an excused miss of `relock` or an unexplained outage.
+
+| Commit, seed | Verdict | Cores | `transmit_ratio` | Slowest re-lock; restart, s | Worst error | Last first lock, s |
+|---|---|---|---|---|---|---|
+| f7bafd05, 4201 | Void: a radio host ran for 1.0 s and waited for 2.8 s in the first 3.8 s | 21.3 | 0.978 | 2.78; 2.79 | 445 ns | 8.7 |
+| 8b8e127f, 4202 | **Pass** | 18.8 | 0.989 | 2.88; 3.68 | 293 ns | 11.8 |
+
+The worst errors came within a second of the return of a grandmaster, after 90 s without any. The void was the lab's, and no late re-lock remains to explain.
+
+A profile of the first machine, while all relays and radios booted after a power cut, gives 41% to the product's code, 24% to the kernel, 17% to the device and 9% to idleness. No other function has over 2.4%.
+The guess had been that young relays wake far more often than their 128 Hz need. They wake about 135 times a second, so a longer least interval between polls would gain nothing.
+
+**Kept: no checkpoint without an event.** Encoding and writing checkpoints took a tenth of a radio host's first 4 s, in a profile with call graphs. Only a restart reads one, so a radio host whose radios
+no event names now stores none. Cold starts of carrier, 6 s each, alternated on the second machine before its long run:
+
+| Seeds 11 to 13 | Void | Radio cores | Server cores | Million packets a second |
+|---|---|---|---|---|
+| With checkpoints | 2 of 3 | 17.3 to 17.6 | 13.0 to 13.1 | 2.58, 2.63, 2.72 |
+| Without | 1 of 3 | 17.1 to 17.2 | 13.3 | 2.58, 2.75, 2.82 |
+
+The machine is full in both, so the saving appears as packets: 1 to 7% less radio time for each. That is below the profile's tenth, and too few runs to show fewer voids.
+**The cold start still has no margin on 32 vCPUs**, and whether a run is valid depends on it. What is left is the kernel's 307,000 datagrams a second between young relays, which only shared memory between the devices would remove.

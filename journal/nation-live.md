@@ -173,7 +173,7 @@ and host 8 repeated 38,700: three times each, to little effect. The report canno
 |---|---|
 | Each datagram is one independent Zstandard block, at level 1 | 384 bytes a packet become 36 with 24 relays and 1,800 radios on four hosts, and 20 in `crossing.toml`. At an MTU of 1,500, a datagram holds 17 packets instead of 3 |
 | At most one write to a host in 4 ms, instead of 2 | By construction, at most 250 datagrams a second on a path beside the 10 statuses, instead of 500. With the compression, the median crossing grows from 5.4 to 7.0 ms |
-| A datagram is repeated again only once a later one has passed its copy, and never while the path's round trip is over 62.5 ms | No more than one copy is in flight. See the last row below |
+| A datagram is repeated again only once a later one has passed its copy, and never while the path's round trip is over 62.5 ms | No more than one copy is in flight. Its gain apart from that of smaller datagrams was not measured |
 
 The gateways of those four hosts take 0.30 cores instead of 0.22 for 42,000 packets a second. The decoder writes into a fixed buffer of 64,000 bytes, and `bundle_fuzzer` covers it.
 
@@ -187,6 +187,7 @@ The first row has the four hosts above, and the others `crossing.toml`.
 | 400 datagrams a second | void: silent for 10 s | pass; p99 26 ms |
 | 3% loss for each 1,500 bytes | void: silent for 10 s | pass; 0.02% lost, p99 18 ms |
 | 3 ms, stalls of up to 60 ms, 0.5% loss | void for a starved radio host; 1.5% late, 1,490 repeats | void: a median over 20 ms for 4 s; 1.2% late, 112 repeats |
+| The same, on a less loaded machine | pass; 0.7% late, 1,600 repeats | pass; 0.4% late, 118 repeats |
 
 Compression does nothing against stalls, and the longer interval takes about 2 of the 20 ms that the median may have. No void rule changed.
 
