@@ -198,3 +198,37 @@ Compression does nothing against stalls, and the longer interval takes about 2 o
 | One stream with history across datagrams | A loss would delay or corrupt the later ones, as with TCP |
 | A retention time of 62.5 ms, in place of the round trip | On a path with few packets, only the next status reveals a loss, up to 100 ms later |
 | Rarer statuses | They are 1,000 datagrams a second among 100 hosts, but only 10 on any path, and they feed the void rules |
+
+## The third attempt: results
+
+Both runs are of 945c6cca (`run`, 300 s, with the faults and the monitoring), and **both are void**. No host was void for lost packets or for the cold start any more: no datagram was lost or repeated,
+and a host sent 1.3 MB/s in place of 10. What remains is machines that lose a third to a half of their CPU time to other tenants.
+
+| Hosts, seed | Stolen CPU: mean; worst host | Void hosts | Last lock; transmission | Worst error | Violations |
+|---|---|---|---|---|---|
+| 100, 7401 | 10%; 51% | 5: three stalled for 8 to 13 s in all, and two had a median crossing over 20 ms for 8 s | 12.0; 28.4 s | 196 ns | 8,655 of `relock`; none of a safety promise |
+| The 84 of those with the least stolen CPU, 7402 | 7%; 44% | 6: five stalled, and one had slow crossings | 12.3; 28.6 s | **223 ns**, 8.7 s after the power returned | 3,455 of `relock`; none of a safety promise |
+
+Leaving out machines failed again: in the second run, the two worst had lost 9 and 1% during the warm-up, and 44 and 37% after it. The second run's time:
+
+| Phase | Half done, s | 90% | All | Last host | User | Kernel | Interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| connect | -1.76 | -1.64 | -1.59 | 45 | 43.8% | 1.0% | 0.2% | 0.0% | 1.4% | 53.6% |
+| prepare | -0.77 | -0.36 | -0.03 | 36 | 13.5% | 19.9% | 0.2% | 0.0% | 1.8% | 64.7% |
+| wait | 0.00 | 0.00 | 0.00 | 83 | 0.3% | 1.2% | 0.3% | 0.0% | 0.8% | 97.5% |
+| warmup | 120.02 | 120.06 | 120.07 | 32 | 26.0% | 10.2% | 2.6% | 0.0% | 6.4% | 54.9% |
+| measure | 299.97 | 299.98 | 300.00 | 0 | 24.5% | 9.6% | 2.5% | 0.0% | 6.8% | 56.5% |
+| stop | 300.28 | 300.38 | 300.83 | 63 | 5.1% | 17.8% | 1.4% | 0.0% | 4.5% | 71.2% |
+| merge | 308.49 | 314.56 | 315.80 | 0 | 0.4% | 1.4% | 0.2% | 0.0% | 1.1% | 96.9% |
+| check | 324.91 | 324.91 | 324.91 | 0 | 25.2% | 2.2% | 0.3% | 0.0% | 0.4% | 71.8% |
+| Every radio locked | 8.29 | 10.24 | 12.33 | 32 |  |  |  |  |  |  |
+| Outage after crash at 150 s | 0.00 | 1.41 | 44.64 | 64 |  |  |  |  |  |  |
+| Outage after crash at 210 s | 0.00 | 27.72 | 35.59 | 63 |  |  |  |  |  |  |
+
+The hosts were idle for over half of the time. The longest outages were on the two hosts with the most stolen CPU.
+
+The late re-locks were partly the product's. At any time, up to 3,000 radios, mostly 6 to 8 hops deep, held over briefly on hosts that were tenths of a second late, and so never had 10 s in lock.
+Replies that were late but within their lease counted as lost; that has changed since.
+
+The monitoring had 539,000 to 564,000 series in 3.1 GiB, and answered in at most 0.6 s. In the second run, the grandmaster's death gave its one alert after 13 s. The power cut gave at most 5 alerts for relays in place of 1,331,
+but not one, and 170 incidents for 96,000 radios.
