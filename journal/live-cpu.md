@@ -157,7 +157,7 @@ Both are `run` for 560 s, each on another quiet 32-vCPU EPYC machine. Neither ha
 
 The worst errors came within a second of the return of a grandmaster, after 90 s without any. The void was the lab's, and no late re-lock remains to explain.
 
-A profile of the first machine, while all relays and radios booted after a power cut, gives 41% to the product's code, 24% to the kernel, 17% to the device and 9% to idleness. No other function has over 2.4%.
+A profile of the first machine, while all relays and radios booted after a power cut, gives 41% to the product's code, 24% to the kernel, 17% to the device and 9% to idleness. No function has over 2.4%.
 The guess had been that young relays wake far more often than their 128 Hz need. They wake about 135 times a second, so a longer least interval between polls would gain nothing.
 
 **Kept: no checkpoint without an event.** Encoding and writing checkpoints took a tenth of a radio host's first 4 s, in a profile with call graphs. Only a restart reads one, so a radio host whose radios
@@ -168,5 +168,5 @@ no event names now stores none. Cold starts of carrier, 6 s each, alternated on 
 | With checkpoints | 2 of 3 | 17.3 to 17.6 | 13.0 to 13.1 | 2.58, 2.63, 2.72 |
 | Without | 1 of 3 | 17.1 to 17.2 | 13.3 | 2.58, 2.75, 2.82 |
 
-The machine is full in both, so the saving appears as packets: 1 to 7% less radio time for each. That is below the profile's tenth, and too few runs to show fewer voids.
+The machine is full in both, so the saving appears as packets: 1 to 6% less radio time for each. That is below the profile's tenth, and too few runs to show fewer voids.
 **The cold start still has no margin on 32 vCPUs**, and whether a run is valid depends on it. What is left is the kernel's 307,000 datagrams a second between young relays, which only shared memory between the devices would remove.

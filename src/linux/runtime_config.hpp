@@ -45,7 +45,7 @@ struct RuntimeConfig {
   /// up the kernel's shared memory segments. See journal/page-mirror.md.
   bool shares_page_mirror = false;
   /// Only a restart reads the checkpoint. The lab turns it off for hosted radios that no event
-  /// names, which saves a tenth of their CPU time. See journal/live-cpu.md.
+  /// names, which saves a few percent of their CPU time. See journal/live-cpu.md.
   bool stores_checkpoint = true;
 
   /// Threads that serve clients, the node's own included: 1 to `kMaxWorkerCount`. Clients are
