@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "ptp/wire/source_status.hpp"
 
@@ -15,38 +16,40 @@ class PauseTracker {
   /// issued before its end. So a relay deducts the sum from a lease that precedes the end of its
   /// own last pause, or of a radio's pause after that.
   void update_lease(Instant now, MonotonicTime tick_time, SourceStatus& status) {
-    status.chain_pause += update_delay(now.monotonic, tick_time);
+    record_delay(now.monotonic, now.monotonic - tick_time);
     if (status.chain_expiry <= now.oscillator) return;
     const MonotonicTime origin =
         now.monotonic + (status.chain_expiry - now.oscillator) - kLeaseDuration;
-    if (origin <= resume_time_ + kMaxUnnoticedPause)
+    // An earlier pause could join a series up to `origin` only through later pauses, whose sum
+    // takes the whole lease.
+    const auto longest =
+        std::ranges::lower_bound(pauses_, origin - kLeaseDuration, {}, &Pause::end);
+    if (longest == pauses_.end()) return;
+    status.chain_pause += longest->duration;
+    if (origin <= pauses_.back().end + kMaxUnnoticedPause)
       status.chain_expiry -= std::exchange(status.chain_pause, 0s);
   }
 
  private:
-  /// `tick_time` is that of the first tick that has not run. Returns the longest recent delay of a
-  /// tick, except for scheduling jitter and for pauses that `ChainLease` notices.
-  [[nodiscard]] Duration update_delay(MonotonicTime now, MonotonicTime tick_time) {
-    if (now >= window_end_) {
-      previous_delay_ = std::exchange(delay_, 0s);
-      window_end_ = now + kWindow;
-    }
-    const Duration delay = now - tick_time;
-    if (delay > kMaxJitter && delay <= kMaxUnnoticedPause) {
-      delay_ = std::max(delay_, delay);
-      resume_time_ = now;
-    }
-    return std::max(delay_, previous_delay_);
+  struct Pause {
+    MonotonicTime end;
+    Duration duration;
+  };
+
+  /// `delay` is that of the first tick that has not run. Ignores scheduling jitter, and pauses that
+  /// `ChainLease` notices.
+  void record_delay(MonotonicTime now, Duration delay) {
+    if (delay <= kMaxJitter || delay > kMaxUnnoticedPause) return;
+    std::erase_if(pauses_, [&](const Pause& pause) {
+      return pause.duration <= delay || pause.end < now - 2 * kLeaseDuration;
+    });
+    pauses_.push_back({now, delay});
   }
 
   static constexpr Duration kMaxJitter = 5ms;
-  /// Covers later pauses of eight nodes above, and then the life of a lease.
-  static constexpr Duration kWindow = 8 * kMaxUnnoticedPause + kLeaseDuration;
 
-  MonotonicTime window_end_ = MonotonicTime::min();
-  MonotonicTime resume_time_ = MonotonicTime::min();
-  Duration delay_{};
-  Duration previous_delay_{};
+  /// In the order of time. Each is longer than all later ones.
+  std::vector<Pause> pauses_;
 };
 
 }  // namespace synctree
