@@ -1,6 +1,6 @@
 # A client's claim to a relay that serves no time
 
-All figures are `simulate`.
+Figures are `simulate`, unless they say `run`.
 
 ## Problem
 
@@ -44,6 +44,11 @@ A covering source is now cut to the narrowest set of its branch too, if the time
 
 A relay with a false limit that never locks takes a client with one other parent off the air, if it has never given that client a set. It would do so by serving, too.
 One request a second of a link-only session carries no report.
+
+The first 3,000 schedules that `sweep --lifecycle dated --seed 881004` completed had no unsafe one and none unlocked at the end, and 8 re-locks of over 30 s. Of seven that were repeated without
+claims, six failed too. The other, index 1155, is a ring that starts with a false offset, in which the correct relay holds over until the correction. That is a stated limit, and claims change which relay locks first.
+
+In `run`, with five daemons and a true relay that stays over its budget, the client raised its dispute and took no lock from the false relay in 40 s.
 
 # A restored page from before a reset
 
