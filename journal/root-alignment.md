@@ -43,9 +43,19 @@ Carrier's first two levels with 40 pairs show the same in a thirtieth of the CPU
 | `neighbors/separate-roots`, seeds 1 to 5 | 1,334 to 3,795; 893 to 3,418 | 495 to 726; 55 to 308 |
 | The same on seed 2 for 300 s, `run` | | 713; 275 |
 | Seed 2, and the grandmaster returns after 800 s | 15,807; 7,502 | 695; 308 |
+| Carrier, seeds 663405 and 663403 | 3,074 and 2,756; 1,654 and 1,506 | 1,910 and 1,614; 346 and 177 |
+| Carrier, the new seed 7721 | | 1,753; 175 |
 
 `transmit_ratio` is the same to six digits on the seeds of the first two rows. Seed 2 also ran with 15 pauses of the roots, relays and common radio, a crash of a root, a 500 s pause of the common radio and a
 standing queue at it, without a violation. A silent step of a root gives the same violations as before.
+
+## A second cause
+
+On seeds 11 to 20 of the first two levels, the true difference still reached 439 ns, and was growing. A relay had stopped following its active parent 400 s into the outage, as it also did without the alignment.
+The steering takes any growth of a source's radius since it last followed for a queue. In a holdover, that radius grows by tens of ns a second, so one interruption lasted for the rest of the outage.
+The radius of a parent with a frozen label no longer counts, if it is within 1.2 times the node's own and that exceeds 1.5 µs.
+
+By itself, that took seed 17 from 1,036 and 439 ns to 808 and 227, and seed 15 from 936 and 326 to 792 and 261. The tables above precede it.
 
 ## What remains
 

@@ -25,6 +25,10 @@ class Steering {
                                              double phase_budget_ns = HUGE_VAL);
   /// Changes the rate that the next estimate holds without a better source.
   void shift_rate(double change_ppb) { holdover_rate_ppb_ += change_ppb; }
+  /// Takes no part of a source's radius up to `radius_ns` for a queue.
+  void allow_radius(double radius_ns) {
+    source_radius_ns_ = std::max(source_radius_ns_, radius_ns);
+  }
   /// Returns the standard deviation of the time of the last estimate.
   [[nodiscard]] double get_sigma_ns() const { return deviations_.time_ns; }
 

@@ -407,6 +407,7 @@ void ParentFollower::describe_time(MonotonicTime now, const TimeResult& result,
     set = {set.get_anchor(), set.get_origin(), set.compute_error_ns(set.get_origin()),
            set.get_rate_ppb().intersect(*rate_ppb).value_or(set.get_rate_ppb()), set.get_limits()};
   }
+  steering_.allow_radius(compute_holdover_radius_ns(selector_.get_active(), set));
   const bool is_root = !source && selector_.get_active() == nullptr;
   steering_.shift_rate(alignment_.update_rate_ppb(now, is_root, selector_.get_label(), set));
   const TimeEstimate estimate = steering_.update_estimate(set, source, config_.phase_budget_ns);

@@ -36,6 +36,18 @@ std::optional<TimeEstimate> find_precise_estimate(std::span<const std::unique_pt
 
 }  // namespace
 
+double compute_holdover_radius_ns(const Candidate* active, const TimeSet& set) {
+  constexpr double kMaxRadiusRatio = 1.2;
+  if (active == nullptr || !active->is_available() || set.get_radius_ns() <= kMaxTransmitBoundNs)
+    return 0;
+  const ParentReply& reply = active->get_reply();
+  const double radius_ns = reply.status.served.time.get_radius_ns();
+  return !reply.is_third_party && is_frozen(reply.status.label, reply.status.estimate.time) &&
+                 radius_ns <= kMaxRadiusRatio * set.get_radius_ns()
+             ? radius_ns
+             : 0;
+}
+
 std::optional<HoldoverOffset> RootAlignment::find_offset(
     std::span<const std::unique_ptr<Source>> sources, const Candidate* active,
     const Candidate& parent) const {

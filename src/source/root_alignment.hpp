@@ -11,6 +11,10 @@
 
 namespace synctree {
 
+/// Returns the radius of `active`, which may be null, if that holds over without a grandmaster and
+/// about as well as the node's `set`. Otherwise returns 0. Such a radius grows without any queue.
+[[nodiscard]] double compute_holdover_radius_ns(const Candidate* active, const TimeSet& set);
+
 class RootAlignment {
  public:
   /// Takes the median offset of this relay's clients.

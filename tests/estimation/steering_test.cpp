@@ -41,6 +41,20 @@ TEST_F(SteeringTest, IgnoresAConfidentSourceFarOutsideTheSet) {
   EXPECT_EQ(offer_source(1000s, 50us, 10), 200ns) << "the midpoint replaces an old estimate";
 }
 
+TEST_F(SteeringTest, FollowsASourceWhoseWiderRadiusIsAllowed) {
+  const auto offer_wide_source = [&] {
+    now += 125ms;
+    const TimeSet set{OscillatorTime{now}, ReferenceTime{now}, {-9000, 9000}, {-40, 40}, {}};
+    const SourceEstimate source{
+        {OscillatorTime{now}, ReferenceTime{now + 40ns}}, set, {10, 1}, 0, 9000};
+    return steering.update_estimate(set, source).time - ReferenceTime{now};
+  };
+  for (int index = 0; index < 80; ++index) ASSERT_EQ(offer_wide_source(), 0ns);
+  steering.allow_radius(9000);
+  for (int index = 0; index < 80; ++index) offer_wide_source();
+  EXPECT_EQ(offer_wide_source(), 40ns);
+}
+
 TEST_F(SteeringTest, HoldoverUsesTheMeanOfANoisyRate) {
   const auto offer_rate = [&](std::optional<double> rate_ppb) {
     now += 125ms;
