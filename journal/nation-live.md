@@ -232,3 +232,9 @@ Replies that were late but within their lease counted as lost; that has changed 
 
 The monitoring had 539,000 to 564,000 series in 3.1 GiB, and answered in at most 0.6 s. In the second run, the grandmaster's death gave its one alert after 13 s. The power cut gave at most 5 alerts for relays in place of 1,331,
 but not one, and 170 incidents for 96,000 radios.
+
+## The fourth attempt: question
+
+6. With late replies accepted and a tighter deduction of pauses, do the brief holdovers end, and is a run of the release's code valid?
+
+It again has 100 machines, because 84 were no better and each then has a larger share.
