@@ -238,3 +238,48 @@ but not one, and 170 incidents for 96,000 radios.
 6. With late replies accepted and a tighter deduction of pauses, do the brief holdovers end, and is a run of the release's code valid?
 
 It again has 100 machines, because 84 were no better and each then has a larger share.
+
+## The fourth attempt: a valid run
+
+One run of 4fb7eb2d (`run`, 300 s, seed 7403, with the faults and the monitoring) on 100 machines. **It is valid, and it fails on 19 late locks.** It was not repeated.
+The machines lost 8% of their CPU time on average, and two lost about half in the warm-up. That none was void is probably luck.
+
+| Figure | Result | Required |
+|---|---|---|
+| Violations of a safety promise | 0 | 0 |
+| `relock` | **19**, against 3,455 and 8,655 before late replies counted | 0 |
+| Worst locked error | 145 ns before the power cut, and 198 ns at a first lock after it | 200 ns; the void run before gave 223 |
+| Cold start: last first lock; last stable lock; transmission | 13.5 s; **46.7 s**; 28.5 s | 1.5 times that of 30,000, which take 9.4 and 27.6 s on six machines |
+| The grandmaster's death | 1,807 radios held over, for at most 2.1 s | |
+| The power cut of 95,882 radios, for 20 s | Back after at most 32.6 s, so 12.6 s after the power | |
+| Packets a second; busy cores | 12.3 million; 219 | |
+
+| Phase | Half done, s | 90% | All | Last host | User | Kernel | Interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| connect | -1.91 | -1.76 | -1.72 | 57 | 34.9% | 1.3% | 0.2% | 0.0% | 1.2% | 62.4% |
+| prepare | -0.71 | -0.41 | -0.03 | 45 | 10.3% | 19.8% | 0.4% | 0.0% | 3.0% | 66.4% |
+| wait | 0.00 | 0.00 | 0.00 | 99 | 0.1% | 0.7% | 0.0% | 0.0% | 0.3% | 98.9% |
+| warmup | 120.02 | 120.06 | 120.08 | 15 | 21.8% | 9.8% | 2.7% | 0.0% | 8.3% | 57.3% |
+| measure | 299.97 | 299.98 | 299.99 | 0 | 20.6% | 9.4% | 2.7% | 0.0% | 7.8% | 59.5% |
+| stop | 300.21 | 300.26 | 300.30 | 53 | 4.3% | 17.0% | 0.9% | 0.0% | 1.9% | 75.9% |
+| merge | 306.81 | 310.06 | 310.89 | 0 | 0.5% | 1.5% | 0.3% | 0.0% | 1.0% | 96.7% |
+| check | 318.87 | 318.87 | 318.87 | 0 | 24.7% | 2.2% | 0.1% | 0.0% | 0.1% | 73.0% |
+| Every radio locked | 8.08 | 8.64 | 13.50 | 99 |  |  |  |  |  |  |
+| Outage after crash at 150 s | 0.00 | 0.30 | 2.11 | 97 |  |  |  |  |  |  |
+| Outage after crash at 210 s | 0.00 | 27.08 | 32.64 | 92 |  |  |  |  |  |  |
+
+The cold start's limit is 5.5 s with this protocol. Half of the hosts took 1.5 times that, and the last 2.5 times. The hosts were idle for 57% of the warm-up, so they waited: for the frequency checks of eight hops, and for late hosts.
+
+The five late locks that the report lists are all in the cold start, below one relay with 802 radios at depth 6. They locked, but held over briefly again and again until 43 to 47 s.
+The likely cause is a late host above them, whose pauses are deducted from the lease. That was not traced, because the report does not name each node's host.
+
+In all four runs with the power cut, the worst error rose by 35 to 55 ns during the cut, in the regions that kept their power. Their relays lose a standby in the third region, and so average fewer paths; that is a guess.
+
+| The monitoring | Result |
+|---|---|
+| Series in Prometheus's head; its peak memory and that of `serve` | **613,000** (required: 600,000); 2.4 and 0.9 GiB |
+| The page's data: median; slowest of 248 | 0.02 s; 0.8 s |
+| The grandmaster's death to its one alert | 19 s |
+| The power cut | 4 incidents and at most 5 alerts while it lasted. On the power's return, 34,247 incidents for one refresh, and up to 59 alerts for single radios 45 s later |
+
+Mock relays without faults have 424,000 series. The head also counts series that have ended, and each relay names up to 8 unlocked radios in each scrape, which probably makes the difference.
