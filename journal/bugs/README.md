@@ -17,6 +17,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [A running link kept its calibration after a reroute](calibration-outlasts-reroute.md)
 - [A calibration outlived its contradiction by GNSS](calibration-outlives-contradiction.md)
 - [A calibration was stored under the round trip of another route](calibration-stored-under-other-route.md)
+- [Centering follows a set that grows faster than the clock may slew (open)](centering-follows-unreachable-target.md)
 - [A grandmaster followed a receiver to a wrong second](changed-second-steps-grandmaster.md)
 - [`check-config` accepted a node that never locks](check-config-accepts-unlockable-node.md)
 - [`check-config` accepted a wander limit that allows no lock](check-config-omits-exchange-period.md)
@@ -400,5 +401,6 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [The checker excused failures that a node could avoid (open in part)](checker-excuses.md)
 - [The checker reported a true bound as false](checker-interpolates-across-frequency-step.md)
 - [The simulator did not check the update that covers a jump](checker-skipped-update-at-jump.md)
+- [A stalled checker reports locks that had ended (only in void runs)](stalled-checker-extends-locks.md)
 - [The lab confirmed each lease until the next scheduled loss](lab-confirms-lease-until-the-loss.md)
 - [The sweep drew nothing that operators and drivers do](sweep-omits-operations.md)
