@@ -273,7 +273,7 @@ The cold start's limit is 5.5 s with this protocol. Half of the hosts took 1.5 t
 The five late locks that the report lists are all in the cold start, below one relay with 802 radios at depth 6. They locked, but held over briefly again and again until 43 to 47 s.
 The likely cause is a late host above them, whose pauses are deducted from the lease. That was not traced, because the report does not name each node's host.
 
-In all four runs with the power cut, the worst error rose by 35 to 55 ns during the cut, in the regions that kept their power. Their relays lose a standby in the third region, and so average fewer paths; that is a guess.
+In the last four runs with the power cut, the worst error rose by 40 to 54 ns during the cut, in the regions that kept their power. Their relays lose a standby in the third region, and so average fewer paths; that is a guess.
 
 | The monitoring | Result |
 |---|---|
