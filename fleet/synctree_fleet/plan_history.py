@@ -1,5 +1,7 @@
 """Tracks the interfaces, links and addresses of earlier plans, which nodes may still run with."""
 
+import json
+
 from .classes import Classes, read_classes
 from .commissioning_state import make_address_key
 from .declarations import Declarations, get_default_interface
@@ -27,12 +29,17 @@ def load_stored_plan(plan: Plan) -> Plan | None:
     return Plan(plan.directory, "", inventory, classes, plan.state)
 
 
+def encode_settings(classes: Classes) -> str:
+    """Distinguishes 1, 1.0 and true, which are equal in Python but not for synctreed."""
+    return json.dumps(classes.document.get("settings", {}), sort_keys=True)
+
+
 def compare_rows(plan: Plan) -> Plan | None:
     """Returns the stored plan if only some rows differ, and sets the affected nodes of both."""
     if find_stamp_time_ns(plan) is None:
         return None
     classes, text = read_stored_inputs(plan)
-    if classes != plan.classes:
+    if classes != plan.classes or encode_settings(classes) != encode_settings(plan.classes):
         return None
     if not (rows := find_changed_rows(text, plan.inventory_text, plan.all_nodes, classes)):
         return None

@@ -124,6 +124,18 @@ def test_later_plan_validates_the_settings_of_a_new_row(tmp_path):
     assert "the settings of new" in run_plan(tmp_path, inventory, settings, 2).stderr
 
 
+@pytest.mark.parametrize(
+    "key, valid_value, invalid_value",
+    [("output.steer_phc", "true", "1"), ("network.event_dscp", "46", "46.0")],
+)
+def test_later_plan_validates_an_equal_value_of_another_type(
+    tmp_path, key, valid_value, invalid_value
+):
+    run_plan(tmp_path, INVENTORY, f"[settings.radio]\n{key} = {valid_value}")
+    result = run_plan(tmp_path, INVENTORY, f"[settings.radio]\n{key} = {invalid_value}", 2)
+    assert f"{key} must be" in result.stderr
+
+
 def test_later_plan_validates_an_unchanged_row_against_edited_keys(tmp_path):
     run_plan(tmp_path, INVENTORY)
     key_path = tmp_path / "plan/configs/sa.cfg"
