@@ -54,6 +54,8 @@ TEST_P(TimeClaimTest, ParentThatIsWrongWithinItsLimitsRaisesNoObjection) {
   restart_with_offset(unlocked_relay, kFalseOffsetNs);
   ASSERT_TRUE(wait_for_lock(radio));
   EXPECT_TRUE(stays_locked(60s));
+  EXPECT_NEAR(radio.get_error_ns(), 0, 200);
+  EXPECT_GT(radio.get_status().parents.at(0).exchange_count, 0);
   EXPECT_FALSE(unlocked_relay.get_status().serving);
 }
 
