@@ -96,3 +96,30 @@ There, the overload rule lowers the rates, and not the limit. Raising the cap wo
 
 `--authentication derived` gives each generated client the key that the relay derives for it. On the Xeon, with 4,000 clients, an exchange costs 2.4% more than with a shared key, and 26% more than without
 a signature. The lookup of the key is that 2.4%. The replay table took twice as much, with either kind of key, which is why it changed.
+
+## Capacity of 0.8.0
+
+7e8de549 on the EPYC, at default settings with `--duration-s 3`. The trials of a relay and of its peer alternate. No reply was invalid. The split searches and those of one and four workers each had the machine to
+themselves, in three rounds. The three runs of each other row ran side by side on six cores each, while 0.7.0 and `degradation` ran on the other cores.
+
+| Figure | This version | Beside | Each run's ratio | Ratio of the medians | Required; goal |
+|---|---|---|---|---|---|
+| Split, chronyd | 8,125; 9,250; 8,000 | 3,656; 4,312; 4,687 | 2.22; 2.15; 1.71 | **1.88** | 2.0, missed; 2.5 |
+| Plain veth, chronyd | 9,500; 10,000; 8,375 | 5,156; 5,437; 5,437 | 1.84; 1.84; 1.54 | 1.75 | 1.7; 2.1 |
+| Standard clients, ptp4l at any latency | 3,875; 4,125; 3,875 | 1,937; 2,093; 2,093 | 2.00; 1.97; 1.85 | 1.85 | 1.8; 2.3 |
+| Derived keys, 0.7.0 with a shared key | 7,375; 7,125; 7,875 | 4,500; 3,937; 4,625 | 1.64; 1.81; 1.70 | 1.64 | 1.5; 2 |
+| Four workers, one | 33,000; 32,500; out of time | 9,500; 10,250; 10,500 | 3.47; 3.17 | **3.2** | 3.3, missed; 3.8 |
+| The slowest of 30,000 radios, Hz | 4.70; 4.25; 4.73 | | | | 2; 5 |
+| `synctree_read`, `clock_gettime`, ns on the loaded Xeon | 103; 100; 100 | 29.3; 29.6; 29.4 | | 3.4 | 5; 2.5 |
+
+0.7.0 served 4,187, 4,750 and 4,500 clients split; 4,875, 5,750 and 5,375 on plain veth; and 2,687, 2,687 and 2,312 standard clients.
+
+- The median of the split runs' own ratios is 2.15, but the earlier records divide the medians, and so does this one. One more search, with the clone and on another such host, gave 7,750 against 4,031, or 1.92.
+- The last split trials that passed cost 5.4 to 5.9 µs an exchange. The next ones failed by latency, with 12 to 33 ms.
+- 0.7.0 ran with `max_clients = 65536`. The earlier signed figure of 4,062 in every run was its default limit of 4,096, which overstated the ratio.
+- The earlier 3.6 for four workers divided by a one-worker search that shared the machine. Alone, one worker serves more, and four fail when any one of their cores is slow.
+- Among the 30,000, real daemons locked in 4.6 to 6.5 s, against 2 s earlier, and most ran at 2.0 to 2.6 Hz, a few at 8 to 10. We did not trace the slower lock. None of 21,000 reads was outside its bound.
+- `overload --clients 12000` at the default 90%, three runs on the loaded Xeon: no lost lock and no invalid reply in 15 trials. Only standard clients lost grants: one trial cancelled 428 of 12,000, and one admitted 7,911.
+- Plain `./run bench capacity` took 15 minutes on the loaded Xeon, and ended with every documented key.
+
+What stands in the way of twice chronyd on every host: the daemon's own code is 11% of an exchange on the EPYC, with no large part, and a slow period raises the cost by a third or more.
