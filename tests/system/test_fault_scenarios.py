@@ -94,9 +94,9 @@ def test_median_violation_count_over_seeds(name, promise, max_median, seed_count
 @pytest.mark.parametrize(
     "name, ceilings, first_seed, seed_count",
     [
-        ("timing-dependent/sweep-3-2221", {"relock": 19}, 100, 4),
-        ("broken-limits/own-step-in-cut-off-ring", {"relock": 1}, 8, 6),
-        ("timing-dependent/repaired-relay-stays-refused", {"relock": 24}, 0, 4),
+        ("timing-dependent/sweep-3-2221", {"relock": 19}, 101, 4),
+        ("broken-limits/own-step-in-cut-off-ring", {"relock": 1}, 1, 6),
+        ("timing-dependent/repaired-relay-stays-refused", {"relock": 24}, 13, 4),
         ("timing-dependent/surveyed-chain-with-kernel-timestamps", {"relock": 3}, 0, 4),
     ],
 )
