@@ -21,3 +21,20 @@ A small cover still costs some: index 158 transmits 0.78 of the time instead of 
 Before any relay has detected the ramp, the bound can still be false, as with any [ramp within the drift limits](../../docs/error-bound.md#what-packets-cannot-show).
 
 **Test.** `outages/slow-spoof-seen-by-one-relay`, on four seeds.
+
+## The cover's rates
+
+The first version also kept the cover's rates. After a step they span thousands of ppb, so radios with a correct alternate exceeded the frequency limit of 100 ppb and stopped transmitting, with time bounds of 700 ns.
+The node now keeps only the cover's times, and its rates are those from before this fix. Figures are `transmit_ratio` in `simulate`.
+
+| | Without the cover | Times and rates | Times only |
+|---|---|---|---|
+| `outages/small-step-beside-correct-relay`, three seeds | 1 | 0.945 | 1 |
+| Five levels, and a first-level relay steps by 250 ns and back; one seed | 1 | 0.841 | 0.9997 |
+| 59 random meshes of three to five levels, with one small step of phase or frequency at the top | 0.9848 | 0.9795 | 0.9849 |
+
+Rejected: keeping the rates within two widths of the other relay's. The widths grow with each hop, and the second row reached only 0.89.
+
+The rates change no verdict of those meshes or of seeds 773001 to 773040. In all three columns, 14 or 15 meshes violate a promise after the silent fault, five of them `bound`; those were not traced.
+Seed 773028 has one false read at a relay with or without the rates, 11 s after the packets showed the ramp.
+Without a broken limit, 202 meshes with edits, restarts and longer routes transmit as long as without the cover. So do 267 receivers that step and return within 12 s.

@@ -121,7 +121,11 @@ TimeSet SourceCombiner::cover_undetected_disputes(TimeSet set, const TimeSet& ow
                            own_set.cover_jump(2 * width_ns).covers_times(*record.inherited_hull);
       (is_near ? may_be_undetected : is_refuted) = true;
     }
-    if (may_be_undetected && !is_refuted) set = set.compute_hull(*record.inherited_hull);
+    if (!may_be_undetected || is_refuted) continue;
+    // After a step, the cover's rates exceed the frequency limit for transmission.
+    const TimeSet hull = set.compute_hull(*record.inherited_hull);
+    set = {hull.get_anchor(),  hull.get_origin(), hull.compute_error_ns(hull.get_origin()),
+           set.get_rate_ppb(), hull.get_limits(), hull.get_assurance()};
   }
   return set;
 }

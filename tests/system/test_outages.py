@@ -46,6 +46,11 @@ def test_bound_holds_while_only_one_relay_has_detected_a_spoof(seed, tmp_path):
     assert not any(simulate_scenario(scenario, tmp_path, "--seed", seed)["violations"].values())
 
 
+def test_radios_transmit_while_one_relay_covers_a_small_step(tmp_path):
+    report = simulate_scenario("outages/small-step-beside-correct-relay.toml", tmp_path)
+    assert report["transmit_ratio"] == 1
+
+
 def test_a_wrong_choice_between_drifting_grandmasters_gives_no_lock(tmp_path):
     report = simulate_scenario("outages/slow-spoof-mirrored.toml", tmp_path)
     assert report["max_abs_error_ns"] > 5000
