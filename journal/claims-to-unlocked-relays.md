@@ -62,3 +62,14 @@ and a page with a lower count than the state file has a bound of 256 s, as one w
 | **A count** | Chosen. A state file that is restored after both stores were lost costs one holdover |
 
 If the state file is lost or rolled back too, the files and timestamps are those of a crash before the reset, and the bound is true in both worlds. `test_fault_scenarios.py` runs both.
+
+# Independent test
+
+| Tried | Result |
+|---|---|
+| 53 random trees, with PHC resets, pauses, partitions and crashes while a relay is unlocked | No violation; `transmit_ratio` is 1, as before |
+| 53 with silent steps of that relay too | No violation; 0.9965 against 0.9969 |
+| Both scenarios of the claims with `authentication` (`run`) | They pass, and the client raises its alarm |
+| Two signed runs in which nodes alternate between 0.7.0 and this release at each restart, also after a reset of a grandmaster's PHC (`run`) | They pass. No log reports a refused file |
+
+A client that sends many false claims can search for an unlocked relay's time by bisection. No synctree client does, and an objection only widens a bound.

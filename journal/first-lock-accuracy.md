@@ -143,3 +143,10 @@ It now has 54 false reads, by up to 47 ns.
 | The ice profile (`run`, one seed) | 2.3; 2.4 | 428; 423 |
 
 Ten real relays below a 0.7.0 relay got 128 Hz and locked in 2.8 s, and its three radios kept 16 Hz and their lock. That parent was not overloaded.
+
+## Independent test
+
+98 random boots and power cycles had radios with one parent, dead or cut-off relays, and standing queues (`simulate`). None has a violation. The last first lock is 0.7 s later on average, and `transmit_ratio` went from 0.823 to 0.824.
+
+The wait can cost more than its 5 s. In one boot, a second parent started to serve behind a queue during the wait, and its wide vote removed the majority. The radios locked after 30 s instead of 20 s.
+The majority's timeout still limits that to a horizon after the first vote.

@@ -61,3 +61,8 @@ By itself, that took seed 17 from 1,036 and 439 ns to 808 and 227, and seed 15 f
 
 - A root follows only the highest root that it hears of. Two higher roots whose only connection is a lower one stay apart.
 - The goal of 1.5 µs is now limited by the width: eight links declare about 1 µs, and bursts on several of them add the rest.
+
+## Independent test
+
+76 random pairs of chains lost both grandmasters for 400 to 560 s, with crashes, pauses and partitions of relays and common radios. None has a violation, and the mean `transmit_ratio` is unchanged.
+In one, the relative bound reached 2,859 ns for a moment when the grandmasters returned to a tree that was 1 µs off. The true difference was 378 ns.

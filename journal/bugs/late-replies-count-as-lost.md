@@ -38,3 +38,7 @@ The same ladder with six radios, and a delay that lasts 17 s. Each cell has the 
 would avoid that, but one lost probe would delay a real failover. The longer outages of the last two rows were not traced; their replies have about the 400 ms left at which a node leaves its parent.
 
 **Tests.** `test_radio_keeps_its_lock_while_replies_are_late_within_the_lease`, and `test_radios_keep_their_lock_while_both_parents_are_late`, whose case of 1 s is an expected failure.
+
+**Independent test.** 100 random trees of up to four levels had delays of 0.3 to 2.2 s, constant or reordering, with loss and with duplicates up to 5 s late. Crashes, pauses and partitions fell inside the delay, at 4 to 128 Hz.
+None has a violation, and the mean `locked_ratio` rose from 0.962 to 0.973. Two signed runs beside 0.7.0 with delays of 0.3 to 0.6 s passed (`run`).
+By reading, a lease still counts from its request's send time, a request accepts one reply, and only the newest request's reply sets the status.

@@ -25,3 +25,5 @@ So a relay now adds its longest pause that ended at most 1.75 s before the lease
 
 120 series of eight adjoining pauses, upward, downward and shuffled, each followed by a crash at the top, give the same `locked_ratio` before and after, and no violation.
 The rest needs the times of the pauses on the wire, because the sum counts pauses that do not adjoin. It also remains the cause of the loss at a change of grandmaster.
+
+An independent test ran 100 random trees with 2 to 12 adjoining or overlapping pauses of up to 0.6 s and a crash among them. None has a violation.
