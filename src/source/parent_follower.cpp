@@ -33,7 +33,9 @@ OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
 SourceTrust get_source_trust(const Candidate& active, const TimeState& state, bool has_locked) {
   if (active.get_bound().is_suspect() || !active.get_bound().owns_lease())
     return SourceTrust::kDisputed;
-  return active.get_condition() == SourceCondition::kUsable && !state.is_disputed && has_locked
+  // The decision that makes the first lock accepts the time too.
+  const bool has_time = has_locked || state.target.time.has_value();
+  return active.get_condition() == SourceCondition::kUsable && !state.is_disputed && has_time
              ? SourceTrust::kAccepted
              : SourceTrust::kUnchecked;
 }

@@ -141,6 +141,23 @@ TEST_F(FailoverTest, DrainMovesClientsWithoutLossOfLock) {
   EXPECT_EQ(radio.read_page().parent, second_relay.config.port.identity);
 }
 
+TEST_F(FailoverTest, DrainDirectlyAfterAFirstLockCostsNoLock) {
+  for (int boot_index = 0; boot_index < 10; ++boot_index) {
+    radio.record.reset();
+    radio.checkpoint.reset();
+    radio.start_node();
+    // The lock is on the page before it is activated.
+    ASSERT_TRUE(network.run_until([&] { return radio.record && radio.record->has_locked; }, 20s));
+    const bool follows_first = radio.record->parent == first_relay.config.port.identity;
+    TestNetwork::Host& parent = follows_first ? first_relay : second_relay;
+    parent.node->set_draining(true);
+    ASSERT_TRUE(network.run_until([&] { return radio.is_locked(); }, 1s));
+    EXPECT_TRUE(keeps_radio_locked(3s)) << "boot " << boot_index;
+    parent.node->set_draining(false);
+    network.run_for(5s);
+  }
+}
+
 TEST_F(FailoverTest, DrainKeepsAClientUntilItsAlternateIsWithinTheBudget) {
   const PathLimits path = radio.config.parents[1].path;
   reboot_radio_without_standby_limits();
