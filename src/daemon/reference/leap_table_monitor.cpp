@@ -32,7 +32,9 @@ LeapTableMonitor::LeapTableMonitor(EventLoop& loop, NodeRuntime& runtime, Daemon
 }
 
 void LeapTableMonitor::request_update() {
-  if (pending_table_.valid()) return;
+  // A pending read may precede the caller's change of the file.
+  needs_another_read_ = pending_table_.valid();
+  if (needs_another_read_) return;
   // Without a free thread, `take_table` reads the file itself.
   pending_table_ = std::async(std::launch::async | std::launch::deferred, read_leap_table,
                               config_.leap_table_path);
@@ -49,6 +51,7 @@ void LeapTableMonitor::poll_file() {
   if (take_table()) runtime_.reconfigure(config_.node);
   timer_.set_period(kUpdateInterval);
   update_alarm();
+  if (needs_another_read_) request_update();
 }
 
 bool LeapTableMonitor::take_table() {

@@ -30,6 +30,7 @@ class LeapTableMonitor {
   DaemonConfig& config_;
   AlarmSet& alarms_;
   bool is_needed_by_reference_ = false;
+  bool needs_another_read_ = false;
   std::string error_;  ///< Of the last read.
   std::future<LeapTable> pending_table_;
   Timer timer_;
