@@ -283,3 +283,7 @@ In the last four runs with the power cut, the worst error rose by 40 to 54 ns du
 | The power cut | 4 incidents and at most 5 alerts while it lasted. On the power's return, 34,247 incidents for one refresh, and up to 59 alerts for single radios 45 s later |
 
 Mock relays without faults have 424,000 series. The head also counts series that have ended, and each relay names up to 8 unlocked radios in each scrape, which probably makes the difference.
+
+## The released code: question
+
+7. Two small fixes to the daemon followed, of a lease after a first lock and of a cover's rates. Do the results hold with them, on another seed? It is one run on 100 machines, whatever its verdict.
