@@ -149,4 +149,4 @@ Ten real relays below a 0.7.0 relay got 128 Hz and locked in 2.8 s, and its thre
 98 random boots and power cycles had radios with one parent, dead or cut-off relays, and standing queues (`simulate`). None has a violation. The last first lock is 0.7 s later on average, and `transmit_ratio` went from 0.823 to 0.824.
 
 The wait can cost more than its 5 s. In one boot, a second parent started to serve behind a queue during the wait, and its wide vote removed the majority. The radios locked after 30 s instead of 20 s.
-The majority's timeout still limits that to a horizon after the first vote.
+The majority's timeout still limits that to a horizon after the first vote. `late-locks/wide-vote-during-first-lock-wait` is its expected failure.

@@ -33,3 +33,4 @@ In the first row the bound is still false by up to 505 ns (0.7.0: 511 ns), until
 **Independent test.** On 98 random changeable routes with queues, ECMP, restarts and longer routes, the same four violate `relock` before and after, and none `bound`. The mean `transmit_ratio` went from 0.8688 to 0.8676.
 Of 266 gradual changes of the delays, 24 had a violation before and 23 have one now, each with a broken `max_asymmetry_change_ns`.
 One is new: a shift of 10 µs over 2 s in a GNSS outage now counts as a break, and that radio does not lock again in the outage. Before, it did after 25 s.
+The shift breaks a declared limit, but the earlier code recovered from it, so it is an open bug: `known-failures/gradual-reroute-in-gnss-outage`.

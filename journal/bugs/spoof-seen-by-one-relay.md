@@ -12,8 +12,8 @@ Keeping every cover would let one relay with a false link widen, without limit, 
 | Before | 13 |
 | Keep a small cover against a relay of the same grandmaster | 7. The first relay moves to the other grandmaster, and its cover was then ignored |
 | Keep it for any grandmaster. After a change of parent in a dispute, cover the new parent's whole set, which the checkpoint had cut | 1. The first relay has no lease for 0.3 s at its change |
-| Keep it without a lease | 0 |
-| Not against a relay that has a cover of its own | 0 |
+| Keep it without a lease | 0 as first recorded; not run again |
+| Not against a relay that has a cover of its own | 1, first recorded as 0. See [the open case](#open-a-relays-own-detection-is-late) |
 
 Without the last change, each hop's cover widened the next one's: in index 200 of 0.7.0's `--broken-limits --no-operations --seed 361003`, `transmit_ratio` fell from 0.86 to 0.19. It is 0.86 again.
 A small cover still costs some: index 158 transmits 0.78 of the time instead of 0.88.
@@ -36,5 +36,13 @@ The node now keeps only the cover's times, and its rates are those from before t
 Rejected: keeping the rates within two widths of the other relay's. The widths grow with each hop, and the second row reached only 0.89.
 
 The rates change no verdict of those meshes or of seeds 773001 to 773040. In all three columns, 14 or 15 meshes violate a promise after the silent fault, five of them `bound`; those were not traced.
-Seed 773028 has one false read at a relay with or without the rates, 11 s after the packets showed the ramp.
+Seed 773028 violates `bound` at a relay with or without the rates.
 Without a broken limit, 202 meshes with edits, restarts and longer routes transmit as long as without the cover. So do 267 receivers that step and return within 12 s.
+
+## Open: a relay's own detection is late
+
+In seed 773028, the packets of `relay-0` prove the ramp at 335.0 s. Its two sets conflict only at 346.02 s, when it raises its alarm and covers both.
+All 177 reads in between are false, by 100 to 124 ns; the last has an error of 269 ns and a bound of 151 ns. The checker excuses the first 10 s, and counts the rest as one violation, which was first taken for one false read.
+The packets showed the fault, so this is a bug and not a limit. The seeds without a violation can have such reads too, within the 10 s.
+
+**Test.** `known-failures/spoof-detected-late`.

@@ -24,6 +24,7 @@ BROKEN_LIMITS_BY_KNOWN_FAILURE = {
     "excess-drift": {"max_drift_ppb_per_s"},
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
     "first-lock-below-false-edit": {"max_asymmetry_ns"},
+    "gradual-reroute-in-gnss-outage": {"max_asymmetry_change_ns"},
     "relays-outvote-own-grandmaster": {"max_asymmetry_ns"},
 }
 CASE_SEED_COUNT = int(os.environ.get("SYNCTREE_CASE_SEED_COUNT", 3))

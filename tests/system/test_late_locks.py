@@ -29,6 +29,7 @@ def test_stored_samples_lock_a_restarted_relay_during_a_burst(tmp_path):
     [
         ("power-cycle-in-long-burst", "max_restart_lock_s", RELOCK_TIMEOUT_S, 75),
         ("route-lengthens-in-partition", "max_relock_s", RELOCK_TIMEOUT_S, 75),
+        ("wide-vote-during-first-lock-wait", "all_locked_s", 25, 35),
     ],
 )
 def test_known_late_lock_stays_within_its_ceiling(name, key, limit_s, ceiling_s, tmp_path):
