@@ -287,3 +287,23 @@ Mock relays without faults have 424,000 series. The head also counts series that
 ## The released code: question
 
 7. Two small fixes to the daemon followed, of a lease after a first lock and of a cover's rates. Do the results hold with them, on another seed? It is one run on 100 machines, whatever its verdict.
+
+The run is of f315e0c7, with seed 7404. **It is void:** crossings were slow, or the machine stalled, on 14 hosts, the worst of which lost 48% of their CPU time. It has no violation of a safety promise and 799 of `relock`.
+The last first lock was at 11.9 s, the last stable one at 55.5 s, and transmission at 30.6 s. The worst error was 142 ns before the power cut and **208 ns** 9 s after the power returned. Prometheus had 559,000 series.
+
+| Phase | Half done, s | 90% | All | Last host | User | Kernel | Interrupts | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| connect | -1.82 | -1.71 | -1.61 | 66 | 42.0% | 1.3% | 0.2% | 0.0% | 2.3% | 54.2% |
+| prepare | -0.72 | -0.47 | -0.04 | 66 | 9.9% | 19.3% | 0.4% | 0.0% | 4.4% | 66.0% |
+| wait | 0.00 | 0.00 | 0.00 | 99 | 0.1% | 0.6% | 0.1% | 0.0% | 0.4% | 98.8% |
+| warmup | 120.02 | 120.06 | 120.09 | 0 | 18.5% | 8.6% | 2.6% | 0.0% | 9.9% | 60.4% |
+| measure | 299.97 | 299.97 | 299.99 | 0 | 17.6% | 8.3% | 2.6% | 0.0% | 10.0% | 61.6% |
+| stop | 300.19 | 300.26 | 300.73 | 93 | 4.1% | 16.5% | 1.0% | 0.0% | 8.1% | 70.4% |
+| merge | 308.65 | 316.00 | 317.43 | 0 | 0.4% | 1.3% | 0.3% | 0.0% | 1.8% | 96.3% |
+| check | 326.42 | 326.42 | 326.42 | 0 | 25.0% | 2.2% | 0.2% | 0.0% | 0.5% | 72.1% |
+| Every radio locked | 8.14 | 9.51 | 11.90 | 67 |  |  |  |  |  |  |
+| Outage after crash at 150 s | 0.21 | 3.63 | 28.13 | 77 |  |  |  |  |  |  |
+| Outage after crash at 210 s | 0.00 | 27.51 | 29.79 | 91 |  |  |  |  |  |  |
+
+The four runs since the first-lock changes gave 196, 223, 198 and 208 ns, so the 200 ns is at the edge of what the design gives at this size, and not met reliably. Deep radios that keep their power reach 183 to 195 ns during the cut,
+which leaves a first lock no margin. What stands in the way of a clean run is the lease at depth 8 on late machines, and that rise during the cut, which is not traced.

@@ -20,6 +20,8 @@ BROKEN_LIMIT_SCENARIOS = sorted((SCENARIO_DIRECTORY / "broken-limits").glob("*.t
 CASE_NAMES = sorted(path.stem for path in (SCENARIO_DIRECTORY / "cases").glob("*.toml"))
 CASES_WITH_A_BROKEN_LIMIT = {"boot-in-queue-false-window", "one-way-route-then-restart"}
 BROKEN_LIMITS_BY_KNOWN_FAILURE = {
+    "contradicted-edit-after-partition": {"max_asymmetry_ns"},
+    "contradicted-small-edit-stays-locked": {"max_asymmetry_ns"},
     "corrected-step-stays-covered": {"max_asymmetry_ns"},
     "excess-drift": {"max_drift_ppb_per_s"},
     "false-edit-outvotes-receiver": {"max_asymmetry_ns"},
