@@ -107,6 +107,28 @@ The worst locked error was 26 µs, except in 8105: 59 µs, about the size of the
 
 L held on seeds 4201 to 4204, live and simulated, with a worst error of 138 ns and a slowest re-lock of 7.2 s. Its live run of seed 8103 was void, with a worst error of 0.7 µs.
 
+## Records of the final code
+
+Commit ff5ed2a9, `run`, with 54 daemons, at a load average of about 60 to 95. Both repetitions passed on the first attempt, with no void check, and M and F caught their planted violations.
+
+| Repetition | Record, seed | Restarts, pauses, cuts | Reads, messages (millions) | Worst error over bound | Slowest re-lock | Recorder's longest stall | Verdict |
+|---|---|---|---|---|---|---|---|
+| 4301 | M, 8602 | 71, 30, 10 | 0.86, 1.5 | 0.39 | 5.1 s | 0.04 s | All held |
+| 4301 | F, 8603 | 70, 25, 6 | 0.97, 2.0 | 0.78 | 2.8 s | 0.05 s | All held |
+| 4302 | M, 8604 | 82, 31, 7 | 0.84, 1.4 | 0.49 | 3.5 s | 0.07 s | All held |
+| 4302 | F, 8605 | 73, 30, 8 | 0.96, 2.0 | 0.60 | 2.7 s | 0.10 s | All held |
+
+The worst locked error was 16 µs. L held on seeds 4301 and 4302, live and simulated, with a worst error of 131 ns and a slowest re-lock of 3.1 s.
+
+### A lease from before the first lock
+
+Since [9c4cbc01](bugs/parent-change-after-first-lock.md), a lease counts as accepted once a decision offers a first time. That is earlier than the lock if the hysteresis or an unaligned PHC delays it,
+and no checkpoint exists yet. So a radio might keep one grandmaster's lease, and take its first time from another.
+
+An uncommitted probe on the node tests' network tried that in virtual time, with two grandmasters 50 µs apart. The first parent was outvoted, silenced, stopped or removed by a reload while the lock was delayed.
+In 600 boots, no locked radio named the wrong grandmaster. A change to the other grandmaster's relay directly followed such an acceptance in 115 of them, all with the unaligned PHC; the boots with a wide link never reached that state.
+In 104 the new parent was still disputed, which drops the lease. In 11 it was unchecked, and the lease survived the change, but the radio named the right grandmaster at its lock.
+
 ## Controls
 
 Each check is repeated on a copy of the record with one planted violation, most of them just over the limit: a step of -1 ns, 103 ppm, an error 2 ns over the bound,
