@@ -226,3 +226,20 @@ then `synctree-lab simulate DIR/scenario.toml --set seed=N --trace RADIO`, from 
 
 `./run bench fleet slack` (`simulate`, two seeds): after 15 minutes, the surveys of carrier's 2,775 links at
 `radio_scale = 0.01` are below the true round trips by a median of 81 ns, at least 49 ns and at most 208 ns.
+
+## Beside the peers, and without GNSS
+
+`./run bench accuracy` (`run`), worst error of ten seeds:
+
+| Case | synctree | chrony 4.3 | ptp4l 3.1.1 |
+|---|---|---|---|
+| chain-9 | 384 ns | 1,768 ns | 1.8 ms |
+| G.8261 case 12, ten FIFO switches | 251 ns | 13.8 µs | 74 µs |
+| Case 13 | 2,201 ns | 22.2 µs | 84 µs |
+| Case 14 | 1,742 ns | 6.7 µs | 57 µs |
+
+| `simulate` | `usable_ratio` | Worst error | Bound p99 |
+|---|---|---|---|
+| gnss-loss, 4.4 hours | 0.99996 | 247 ns | 1,444 ns |
+| carrier-gnss-loss at `radio_scale=0.01`, 1.5 hours | 0.9995 | 230 ns | 1,362 ns |
+| assisted-day | 1 | 94 ns | 615 ns |

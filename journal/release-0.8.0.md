@@ -41,3 +41,32 @@ The cost: a fix of either library needs a rebuild, although both parse only the 
 | 12 daemons planned by 0.7.0's tool and installed by hand; then `plan`, the upgrade, `apply`, `derived_keys = false`, and a rollback of each daemon | No radio lost its lock to a server's upgrade or to `apply`. An edit by hand that needed a restart made `apply` exit with 1 and name the key |
 
 The rollback showed a missing step: 0.7.0's tool refuses version 4 of `commissioning.json`. The changelog now says so.
+
+## Figures
+
+The product froze at 4fb7eb2d. Four small fixes followed, up to f315e0c7: a setting's type in `plan`, a cover's rates, the lease after a first lock, and a reload of the leap table.
+
+| Figure | Build | Seeds |
+|---|---|---|
+| Sweeps; recovery, bound, relative bound and GNSS rows (`simulate`); chain-9 beside the peers (`run`) | 4fb7eb2d | 770200 to 770701; 7703; 7711 to 7713 |
+| Re-lock misses on 0.7.0's schedules: 182 against 208. One schedule violates `bound` in both | 5d3c6fcb | 770100 |
+| 300,000 radios | [Four runs](nation-live.md) | 7401 to 7404 |
+| carrier live: the five valid runs | a3721940 | |
+| carrier live: the three void runs | f315e0c7 | 7801 to 7803 |
+| carrier-chaos live | 8b8e127f | 4202 |
+| Capacity | 7e8de549 | |
+| G.8261 | 63031ae6 and later | 1 to 3 |
+| The record check | f315e0c7 | 4301, 4302 |
+| Vendor sites, the steered ladder, the survey, the other rows of the bound, carrier on six machines | Earlier development builds | |
+
+| The void runs of carrier, on a contended host | 0.7.0 | f315e0c7 |
+|---|---|---|
+| Void | 2 of 3 | 3 of 3: two for a starved radio host in the first 4.5 s, and one for 2 missed updates |
+| Last first lock; last stable lock, s | 52 to 68 | 10.8 to 15.8; 12.9 to 51.6 |
+| Worst error, ns | 121 to 141 | 110 to 119 |
+| `relock` violations | 0, 13,933 and 0 | 0, 8 and 0 |
+| Cores | 21.9 to 26.1 | 21.7 to 23.6 |
+
+holdover-rounding gives 48 ns on its own seed, and 63 to 144 ns on five new ones. The 144 ns is a TCXO radio's, below a relay that stays within 67 ns.
+
+On two cores, f3d98d47 passed the unit stage in 621 s, the system stage in 5,656 s, sanitize in 1,324 s and fuzz in 656 s, with a warm compiler cache. Lint was not run there.

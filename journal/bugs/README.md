@@ -27,7 +27,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [A cleared adjustment under a stopped daemon counted as a reset](cleared-adjustment-counts-as-reset.md)
 - [A grandmaster did not lock after the almanac corrected its receiver](cold-start-never-locks-after-almanac.md)
 - [The documented recovery from a restored `.utc` file failed after the first start](configured-offset-after-restored-utc-file.md)
-- [A false edit is noticed late (partly fixed)](contradicted-false-edit.md)
+- [A false edit that packets contradicted still gives a false bound](contradicted-false-edit.md)
 - [A converted timestamp's bound omitted a covered jump](converted-timestamp-misses-jump.md)
 - [A corrected declaration about the PHC's driver revoked nothing](corrected-driver-limit-revokes-nothing.md)
 - [A grandmaster's corrected limit covered only 15 s of its holdover](corrected-limit-omits-holdover.md)
@@ -99,7 +99,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [Late grants kept a third party's Announce at 1 Hz](late-grants-keep-slow-announce.md)
 - [A lock can take over 30 s (open)](late-locks.md)
 - [A late miss of the checkpoint cost a second horizon](late-miss-repeats-horizon.md)
-- [Replies that were 0.6 s late counted as lost (partly fixed)](late-replies-count-as-lost.md)
+- [Replies that were 0.6 s late counted as lost](late-replies-count-as-lost.md)
 - [Late RMC sentences stepped the PHC of a grandmaster](late-rmc-steps-phc.md)
 - [A leap second put nodes on the system clock 1 s off](leap-second-with-fixed-options.md)
 - [Clients stayed locked for 4.25 s after a relay's last pulse](lease-outlasts-local-reference.md)
@@ -130,6 +130,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [A one-way failure made a node reset its own PHC](one-way-failure-resets-own-phc.md)
 - [The packages' directories followed the builder's umask](package-modes-follow-umask.md)
 - [A page or an old checkpoint file kept a time that a corrected limit had proved](page-outlives-its-limits.md)
+- [A change of parent just after the first lock cost the lock](parent-change-after-first-lock.md)
 - [An unreachable next hop made a node reset its own PHC](parent-failure-resets-own-phc.md)
 - [`parent.interface` was ignored with a specific address](parent-interface-ignored.md)
 - [After the removal of a parent, a relay in holdover narrows nothing](parent-removal-ignores-holdover-relay.md)
@@ -178,6 +179,7 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [A reload forgot suspects](reload-forgets-suspects.md)
 - [A reload kept the calibration of a parent that had not answered](reload-keeps-calibration-of-silent-parent.md)
 - [A reload left grantees with their old rank or worker](reload-leaves-grantees-unchanged.md)
+- [A reload could miss a new leap table for a minute](reload-misses-leap-table.md)
 - [The first lock after a PHC reset changed the error by more than 100 ppm](relock-after-phc-reset-steps.md)
 - [The wait before a re-lock omits a cleared adjustment](relock-ignores-covered-error.md)
 - [A removed source's false time stayed in the bound](removed-source-keeps-false-bound.md)
@@ -246,10 +248,11 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [A server removed a slow standby between its requests](slow-standby-is-removed.md)
 - [A PHC jump that the host clock proved was ignored](small-phc-jump-is-ignored.md)
 - [A small PHC reset, or one under a stopped daemon, gave a false bound](small-phc-reset-is-missed.md)
-- [A relay that has not yet seen a spoof narrowed a radio's bound](spoof-seen-by-one-relay.md)
+- [A relay that had not yet seen a spoof narrowed a radio's bound](spoof-seen-by-one-relay.md)
 - [One outdated Announce renewed a third party's lease](stale-announce-renews-lease.md)
 - [A stale UTC offset became valid on the second day after a leap second](stale-leap-flag-is-valid.md)
 - [The flag of a past leap second was ignored beside an impossible UTC offset](stale-leap-flag-with-impossible-offset.md)
+- [A stalled checker reports locks that had ended (only in void runs)](stalled-checker-extends-locks.md)
 - [On a stalled disk, an applied reload looked like a failed one](stalled-disk-reload-reported-as-failed.md)
 - [A standby's recreated interface stopped the relay](standby-interface-stops-relay.md)
 - [A standby's frequency fault cuts the relative bound (a limit)](standby-step-cuts-relative-bound.md)
@@ -401,6 +404,5 @@ One file for each defect, by file name. The [known issues](../../docs/known-issu
 - [The checker excused failures that a node could avoid (open in part)](checker-excuses.md)
 - [The checker reported a true bound as false](checker-interpolates-across-frequency-step.md)
 - [The simulator did not check the update that covers a jump](checker-skipped-update-at-jump.md)
-- [A stalled checker reports locks that had ended (only in void runs)](stalled-checker-extends-locks.md)
 - [The lab confirmed each lease until the next scheduled loss](lab-confirms-lease-until-the-loss.md)
 - [The sweep drew nothing that operators and drivers do](sweep-omits-operations.md)
