@@ -51,7 +51,7 @@ The product froze at 4fb7eb2d. Four small fixes followed, up to f315e0c7: a sett
 | Sweeps; recovery, bound, relative bound and GNSS rows (`simulate`); chain-9 beside the peers (`run`) | 4fb7eb2d | 770200 to 770701; 7703; 7711 to 7713 |
 | Re-lock misses on 0.7.0's schedules: 182 against 208. One schedule violates `bound` in both | 5d3c6fcb | 770100 |
 | 300,000 radios | [Four runs](nation-live.md) | 7401 to 7404 |
-| carrier live: the five valid runs | a3721940 | |
+| carrier live: the three valid runs. Five of a3721940 had locked in 8.1 to 9.0 s, within 137 ns | f315e0c7 | 7811 to 7813 |
 | carrier live: the three void runs | f315e0c7 | 7801 to 7803 |
 | carrier-chaos live | 8b8e127f | 4202 |
 | Capacity | 7e8de549 | |
