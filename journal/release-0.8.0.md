@@ -44,7 +44,7 @@ The rollback showed a missing step: 0.7.0's tool refuses version 4 of `commissio
 
 ## Figures
 
-The product froze at 4fb7eb2d. Four small fixes followed, up to f315e0c7: a setting's type in `plan`, a cover's rates, the lease after a first lock, and a reload of the leap table.
+The product froze at 4fb7eb2d. Four small fixes followed, up to f315e0c7: a setting's type in `plan`, a cover's rates, the lease after a first lock, and a reload of the leap table. The lease fix was then [narrowed](bugs/parent-change-after-first-lock.md), after all these figures.
 
 | Figure | Build | Seeds |
 |---|---|---|

@@ -8,8 +8,9 @@
 
 namespace synctree {
 
-/// What the node has concluded about the time that came with a lease.
-enum class SourceTrust : std::uint8_t { kDisputed, kUnchecked, kAccepted };
+/// What the node has concluded about the time that came with a lease. `kOffered` is a time
+/// for a first lock, which the clock may still refuse.
+enum class SourceTrust : std::uint8_t { kDisputed, kUnchecked, kOffered, kAccepted };
 
 /// Invariant: when the lease left the grandmaster, this node's clock page named that grandmaster,
 /// and its whole chain had existed for longer than an unnoticed pause. Each node proves it for its
@@ -19,6 +20,10 @@ class ChainLease {
   /// Extends the lease from the active parent's `reply`. The clock page names that parent from
   /// `publication_time` on.
   void renew(MonotonicTime publication_time, const ParentReply& reply, SourceTrust trust);
+  /// States that the clock has locked, and so took a time that the last renewal offered.
+  void accept_offered_time() {
+    if (trust_ == SourceTrust::kOffered) trust_ = SourceTrust::kAccepted;
+  }
   /// Takes what the newest committed record names. If the page lags the last renewal, the edge or
   /// the wait for the new grandmaster's lease starts again.
   void check_publication(ClockIdentity parent, ClockIdentity grandmaster);

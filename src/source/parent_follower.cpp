@@ -33,11 +33,10 @@ OscillatorTime to_oscillator_time(Instant now, MonotonicTime time) {
 SourceTrust get_source_trust(const Candidate& active, const TimeState& state, bool has_locked) {
   if (active.get_bound().is_suspect() || !active.get_bound().owns_lease())
     return SourceTrust::kDisputed;
-  // The decision that makes the first lock accepts the time too.
-  const bool has_time = has_locked || state.target.time.has_value();
-  return active.get_condition() == SourceCondition::kUsable && !state.is_disputed && has_time
-             ? SourceTrust::kAccepted
-             : SourceTrust::kUnchecked;
+  if (active.get_condition() != SourceCondition::kUsable || state.is_disputed)
+    return SourceTrust::kUnchecked;
+  if (has_locked) return SourceTrust::kAccepted;
+  return state.target.time ? SourceTrust::kOffered : SourceTrust::kUnchecked;
 }
 
 /// Returns whether each candidate has voted, over a link that exceeds `phase_budget_ns` even
@@ -445,6 +444,7 @@ void ParentFollower::describe_route(Instant now, const Candidate& active, bool h
   grandmaster_.steps_removed = std::max(grandmaster_.steps_removed,
                                         static_cast<std::uint16_t>(grandmaster_.steps_removed + 1));
 
+  if (has_locked) lease_.accept_offered_time();
   lease_.renew(now.monotonic + kActivationDelay, reply,
                get_source_trust(active, state, has_locked));
   grandmaster_.identity = lease_.get_grandmaster();
